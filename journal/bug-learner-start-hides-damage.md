@@ -6,3 +6,7 @@ A model tester of the operator's tools found it. After one start without a sourc
 
 **Fix.** It keeps the flag, and shows it in `status`, until it has caught up with a source. No cost.
 Test: `LearnerRestoreScenarioTest.startWithoutASourceKeepsTheEvidenceOfALostLog`.
+
+**A gap in the fix.** Fresh simulator seeds 8012035 and 8020129 stopped a learner just after it had caught up. It had reported the flag as cleared
+before that write was durable, and came back damaged. Like a voter, it now reports the flag until then.
+Test: `LearnerScenarioTest.learnerIsDamagedUntilItsReplacedLogIsDurable`.

@@ -371,6 +371,21 @@ class LearnerScenarioTest extends ThreeReplicaFixture {
         assertThat(readLog(leaf).getCorruption()).isNull();
     }
 
+    @Test
+    void learnerIsDamagedUntilItsReplacedLogIsDurable() {
+        scenario.commitFills(5);
+        cluster.runFor(Duration.ofSeconds(1));
+        l.deleteFile("log/000000000000000001");
+        l.start();
+        l.getProcess().stallThreads("log-writer", Duration.ofSeconds(5).toNanos());
+
+        cluster.runUntil("the learner", l::isActive);
+        assertThat(l.isHealthy()).isFalse();
+
+        cluster.runUntil("the repair", l::isHealthy);
+        assertThat(readLog(l).getCorruption()).isNull();
+    }
+
     private static LogReader readLog(SimulatedReplica replica) {
         return new LogReader(replica.getDisk().copyImage());
     }

@@ -50,6 +50,7 @@ public final class LearnerNode implements ReplicatedLog {
     private @Nullable LogSubscription subscription;
     private long readIndex;
     private boolean isServing;
+    private boolean isClearingDamagedFlag;
     private volatile int sourceId;
 
     /** Throws {@link IllegalArgumentException} if the data directory belongs to another replica. */
@@ -81,6 +82,10 @@ public final class LearnerNode implements ReplicatedLog {
         if (!copy.isLoaded() && !copy.isLoading()) {
             copy.requestCheckpoint(0);
         }
+        if (isClearingDamagedFlag && log.isHardStateDurable()) {
+            isClearingDamagedFlag = false;
+            host.onStatusChanged("cleared the damaged flag");
+        }
         SourceSession source = selector.selectSource(nowNs);
         if (source != getSource()) {
             changeSource(source);
@@ -100,6 +105,7 @@ public final class LearnerNode implements ReplicatedLog {
                     // Until now the flag was the only evidence of the loss, which an offline backup needs.
                     hardState = hardState.withDamaged(false);
                     log.saveHardState(hardState);
+                    isClearingDamagedFlag = true;
                 }
                 host.onStatusChanged("LEARNER: caught up at index " + getAppliedIndex());
             }
@@ -247,7 +253,7 @@ public final class LearnerNode implements ReplicatedLog {
                 RaftRole.FOLLOWER,
                 isServing() ? VoterState.ACTIVE : hardState.damaged() ? VoterState.DAMAGED : VoterState.RECOVERING,
                 isServing(),
-                hardState.damaged(),
+                hardState.damaged() || isClearingDamagedFlag,
                 getTerm(),
                 getLeaderId(),
                 log.getLastIndex(),
