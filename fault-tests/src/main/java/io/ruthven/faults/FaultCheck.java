@@ -69,7 +69,10 @@ public final class FaultCheck implements Callable<Integer> {
                     "The longest allowed time between two acknowledgements to a gateway while a majority is intact.")
     private Duration maxFailoverGap = DEFAULT_MAX_FAILOVER_GAP;
 
-    @Option(names = "--max-gap", description = "The same for all other faults, and with --config.")
+    @Option(
+            names = "--max-gap",
+            description =
+                    "The same for all other faults. With --config, it applies for this long after each line of input.")
     private Duration maxGap = DEFAULT_MAX_GAP;
 
     @Option(names = "--rate", description = "Operations per second; 97%% are single fills.")
@@ -129,12 +132,15 @@ public final class FaultCheck implements Callable<Integer> {
             workload.startLoad(rate, cutInterval);
             workload.startAdministration(remoteConfigFile, directory, administrationInterval);
             printEvent("load started with seed " + seed);
+            long majorityFromSecond = 0;
             for (long second = 0; second < duration.toSeconds(); second++) {
                 Thread.sleep(1000);
-                printEvent(describeGap(workload.recordOutage("second " + second, maxGap)) + "; lags "
+                Duration gapLimit = second < majorityFromSecond ? maxGap : maxFailoverGap;
+                printEvent(describeGap(workload.recordOutage("second " + second, gapLimit)) + "; lags "
                         + workload.getConsumerLags() + " " + workload.getEventCounts());
                 if (minorityIds.ready()) {
                     workload.probeMinority(Integer.parseInt(minorityIds.readLine()));
+                    majorityFromSecond = second + 1 + maxGap.toSeconds();
                 }
             }
             return finishHistory(workload);

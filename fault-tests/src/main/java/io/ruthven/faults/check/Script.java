@@ -130,9 +130,8 @@ public record Script(long seed, int gatewayCount, int accountCount, int instrume
                                 new Row(fill.accountId(), fill.instrumentId(), fill.quantity(), fill.price())),
                         createTransfer(drawFill(random)));
             case REVERSAL ->
-                getGatewayIndex(id) < REVERSED_OFFSETS.size()
-                        ? selectReversal(findId(id, 0, REVERSED_OFFSETS.get(getGatewayIndex(id))), fill)
-                        : fill;
+                selectReversal(
+                        findId(id, 0, REVERSED_OFFSETS.get(getGatewayIndex(id) % REVERSED_OFFSETS.size())), fill);
             default ->
                 random.nextInt(FILLS_PER_GROUP) == 0
                         ? new Operation.Group(List.of(fill, drawFill(random), drawFill(random)))
