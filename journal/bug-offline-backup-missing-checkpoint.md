@@ -19,6 +19,8 @@ The backup starts a new cluster, so it deletes in its own state with `StateMachi
 Segments of open dates stay, so retries are still duplicates and the next `eod` archives them. The target is the first checkpoint that is still retained after
 the replay; the listed one could have been thinned, which would have selected a missing one. Cold files are now copied by descending position.
 
+Each released cut used to take a position, so the takeover guide could have preferred the learner with fewer fills. None does now.
+
 Dropping only the missing checkpoint was considered. It does not help when no earlier one exists, which is this case.
 
 ## Test

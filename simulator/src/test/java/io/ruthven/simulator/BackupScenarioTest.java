@@ -145,11 +145,13 @@ class BackupScenarioTest {
         acknowledgedPositions.put(fill, scenario.submitCommand(fill).position());
         long newestPosition = scenario.submitCommand(new Checkpoint()).position();
         DataDirectory survivor = stopCluster();
+        long completePosition = takeOfflineBackup(survivor, false);
         survivor.listFiles(SealedFileNames.CHECKPOINTS).stream()
                 .filter(name -> SealedFileNames.parseNumber(name) < newestPosition)
                 .forEach(survivor::deleteFile);
 
-        assertRestores(takeOfflineBackup(survivor, true));
+        assertThat(takeOfflineBackup(survivor, true)).isEqualTo(completePosition);
+        assertRestores(completePosition);
     }
 
     @Test

@@ -113,10 +113,11 @@ public final class StateMachine {
     }
 
     /**
-     * Deletes history like the logged command, but also above the archived position, where the segments of open dates remain.
+     * Releases cuts and deletes history like the logged commands, but also above the archived position, where the segments of open dates remain.
      * Only for a state that starts a new cluster, under version 2 or later. A checkpoint must follow.
      */
-    public void forceHistoryDeletion(long position) {
+    public void forceHistoryDeletion(long position, List<Long> releasedCuts) {
+        releasedCuts.forEach(catalogs::releaseCut);
         catalogs.deleteHistory(position);
     }
 

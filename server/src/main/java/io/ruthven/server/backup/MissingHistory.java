@@ -1,7 +1,5 @@
 package io.ruthven.server.backup;
 
-import io.ruthven.protocol.command.Command;
-import io.ruthven.protocol.command.ReleaseCut;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.state.StateMachine;
@@ -40,12 +38,11 @@ final class MissingHistory {
 
     /** Returns whether {@code state} still retains one of the files. The log itself may have deleted them. */
     boolean isRetainedBy(StateMachine state) {
-        return state.getOldestPosition() < minOldestPosition
-                || !listReleases(state).isEmpty();
+        return state.getOldestPosition() < minOldestPosition || !listCuts(state).isEmpty();
     }
 
-    /** Deletes the history that needs the files. Returns the commands that must apply before the next checkpoint. */
-    List<Command> deleteHistory(StateMachine state) {
+    /** Deletes the history that needs the files. It takes no position, so that the backups of two disks stay comparable. */
+    void deleteHistory(StateMachine state) {
         if (state.getVersion() == 1) {
             throw new RequestFailedException(
                     ErrorCode.FAILED_PRECONDITION, "cannot omit history under state machine version 1");
@@ -57,14 +54,14 @@ final class MissingHistory {
                         .filter(position ->
                                 position >= minOldestPosition && checkpoints.getBaseCheckpoint(position) == position)
                         .min(Comparator.naturalOrder())
-                        .orElseThrow());
-        return listReleases(state);
+                        .orElseThrow(),
+                listCuts(state));
     }
 
-    private List<Command> listReleases(StateMachine state) {
+    /** Returns the positions of the retained cuts whose own checkpoint is missing. */
+    List<Long> listCuts(StateMachine state) {
         return missingCheckpoints.stream()
                 .filter(position -> state.getCuts().findCut(position) != null)
-                .<Command>map(ReleaseCut::new)
                 .toList();
     }
 

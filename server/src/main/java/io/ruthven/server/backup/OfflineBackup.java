@@ -6,7 +6,6 @@ import io.ruthven.consensus.HardState;
 import io.ruthven.consensus.LogEntry;
 import io.ruthven.history.HistorySettings;
 import io.ruthven.protocol.command.Checkpoint;
-import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
@@ -42,7 +41,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,16 +73,12 @@ public final class OfflineBackup {
     private final EventLoop loop;
     private final DataDirectory target;
     private final LogReader log;
-    private final Function<StateMachine, List<Command>> deletionFactory;
+    private final Consumer<StateMachine> deletion;
     private final CompletableFuture<Long> result = new CompletableFuture<>();
 
-    private OfflineBackup(
-            Platform platform,
-            LogReader log,
-            DataDirectory target,
-            Function<StateMachine, List<Command>> deletionFactory) {
+    private OfflineBackup(Platform platform, LogReader log, DataDirectory target, Consumer<StateMachine> deletion) {
         this.platform = platform;
-        this.deletionFactory = deletionFactory;
+        this.deletion = deletion;
         this.log = log;
         this.target = target;
         loop = platform.startEventLoop("sequencer", 0);
@@ -103,14 +97,14 @@ public final class OfflineBackup {
             throw new RequestFailedException(
                     ErrorCode.FAILED_PRECONDITION, "the data directory has no readable log/hard-state");
         }
-        Function<StateMachine, List<Command>> deletionFactory = state -> List.of();
+        Consumer<StateMachine> deletion = state -> {};
         try {
             copyNewestCheckpoint(source, target, progressListener);
         } catch (CorruptFileException failure) {
-            deletionFactory = copyWithoutMissingHistory(source, target, progressListener, failure);
+            deletion = copyWithoutMissingHistory(source, target, progressListener, failure);
         }
         progressListener.accept("replaying the log up to index " + log.getLastIndex());
-        OfflineBackup backup = new OfflineBackup(platform, log, target, deletionFactory);
+        OfflineBackup backup = new OfflineBackup(platform, log, target, deletion);
         backup.loop.execute(
                 () -> backup.loadState(Math.min(2, hardState.voterIds().size()), source.unitChangeResults));
         return backup.result;
@@ -145,8 +139,8 @@ public final class OfflineBackup {
         Backup.deleteFilesExcept(target, Set.of());
     }
 
-    /** Copies the newest checkpoint with the cold files that are readable. Returns the factory of the commands that delete the rest. */
-    private static Function<StateMachine, List<Command>> copyWithoutMissingHistory(
+    /** Copies the newest checkpoint with the cold files that are readable. Returns the step that deletes the rest. */
+    private static Consumer<StateMachine> copyWithoutMissingHistory(
             Source source, DataDirectory target, Consumer<String> progressListener, CorruptFileException firstFailure) {
         long position = listCheckpoints(source).stream().findFirst().orElseThrow(() -> firstFailure);
         Backup checkpoint = new Backup(source.disk, position, progressListener);
@@ -159,7 +153,7 @@ public final class OfflineBackup {
         MissingHistory missing = new MissingHistory(checkpoint.listFiles(), failures);
         return state -> {
             if (!missing.isRetainedBy(state)) {
-                return List.of();
+                return;
             }
             if (!source.omitsMissingHistory) {
                 throw new RequestFailedException(
@@ -168,11 +162,10 @@ public final class OfflineBackup {
                                 + ". It holds closed history: check --archive-directory, copy the file from an earlier backup,"
                                 + " or, if that history was deleted or is lost, pass --omit-missing-history");
             }
-            List<Command> releases = missing.deleteHistory(state);
+            missing.listCuts(state).forEach(cut -> progressListener.accept("omitting the end-of-day cut " + cut));
+            missing.deleteHistory(state);
             progressListener.accept(
                     "omitting closed history and intraday cuts before position " + state.getOldestPosition());
-            releases.forEach(command -> progressListener.accept("omitting an end-of-day cut: " + command));
-            return releases;
         };
     }
 
@@ -255,14 +248,10 @@ public final class OfflineBackup {
         }
 
         private void applyFinalCommands() {
-            List<Command> commands = new ArrayList<>(deletionFactory.apply(state.stateMachine()));
-            commands.add(new Checkpoint());
-            finalPosition = state.stateMachine().getPosition() + commands.size();
+            deletion.accept(state.stateMachine());
+            finalPosition = state.stateMachine().getPosition() + 1;
             applyEntry(new LogEntry(
-                    lastIndex + 1,
-                    applied.term(),
-                    EntryType.COMMAND,
-                    EntryPayload.encodeInternal(commands.toArray(Command[]::new))));
+                    lastIndex + 1, applied.term(), EntryType.COMMAND, EntryPayload.encodeInternal(new Checkpoint())));
         }
 
         @Override
