@@ -1,6 +1,7 @@
 package io.ruthven.client;
 
 import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.IntakeStatus;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.RequestFailedException;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
@@ -47,6 +49,24 @@ final class ClusterAdministration {
                 .toList();
         return new StatusPoll(sessions, platform.getClock(), Math.min(timeoutNs, MAX_STATUS_TIMEOUT_NS))
                 .pollReplicas(replicaIds);
+    }
+
+    CompletableFuture<List<IntakeStatus>> listIntakeStatuses() {
+        return getStatus().thenCompose(status -> {
+            List<CompletableFuture<Optional<IntakeStatus>>> answers = status.replicas().stream()
+                    .filter(replica -> replica.stateMachineVersion() >= 3)
+                    .map(replica -> sessions.callReplica(
+                                    replica.replicaId(),
+                                    new Request.GetIntakeStatus(),
+                                    IntakeStatus.class,
+                                    Math.min(timeoutNs, MAX_STATUS_TIMEOUT_NS))
+                            .handle((answer, error) -> Optional.ofNullable(answer)))
+                    .toList();
+            return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+                    .thenApply(done -> answers.stream()
+                            .flatMap(answer -> answer.join().stream())
+                            .toList());
+        });
     }
 
     /** Reuses the ID of an interrupted run. Voters are addressed in order, so one of two concurrent runs fails. */

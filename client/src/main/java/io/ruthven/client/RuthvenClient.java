@@ -22,6 +22,7 @@ import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.IntakeStatus;
 import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.RequestFailedException;
@@ -336,6 +337,11 @@ public final class RuthvenClient implements AutoCloseable {
     /** Asks every voter for its status. One that does not answer within 3 seconds counts as unreachable. */
     public CompletableFuture<ClusterStatus> getStatus() {
         return calls.startCall(administration::getStatus);
+    }
+
+    /** Returns the answers of the reachable voters that have activated state machine version 3. Needs the administrator role. */
+    public CompletableFuture<List<IntakeStatus>> listIntakeStatuses() {
+        return calls.startCall(administration::listIntakeStatuses);
     }
 
     /** Completes with the leader's ID once the cluster accepts commands. */

@@ -6,14 +6,13 @@ import io.ruthven.protocol.command.FreezeDates;
 import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
-import io.ruthven.protocol.command.SourceStatistics;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -21,79 +20,49 @@ import java.util.TreeSet;
 
 /** Archives the dates before a trade date and closes them. The cluster refuses to close a date with a booking that the archive lacks. */
 final class DateCloser {
-    /** Longer than a failover or a gateway's reconnection. */
-    private static final Duration IDLE_INTERVAL = Duration.ofSeconds(3);
-
-    private static final int MAX_INTERVAL_COUNT = 20;
-
     /** A run that freezes the dates needs at most two. */
     private static final int MAX_ATTEMPT_COUNT = 20;
 
     private final JobContext context;
     private final Path directory;
-    private final LocalDate tradeDate;
+    private final ClosingGuard guard;
     private final Map<LocalDate, FillArchive> writtenArchives = new TreeMap<>();
 
-    /** The control totals of the earlier dates at the end of the last wait. */
-    private List<SourceStatistics> observedSources = List.of();
+    /** The cluster's answer to closing the dates before {@code firstOpenDate}. */
+    record Closing(LocalDate firstOpenDate, Result result) {}
 
-    DateCloser(JobContext context, Path directory, LocalDate tradeDate) {
+    DateCloser(JobContext context, Path directory, ClosingGuard guard) {
         this.context = context;
         this.directory = directory;
-        this.tradeDate = tradeDate;
+        this.guard = guard;
     }
 
-    /**
-     * Waits until the earlier dates have received no booking for {@link #IDLE_INTERVAL}, because closing them would refuse
-     * the rest of a source's backlog permanently. Returns whether they may close: at the timeout, only if {@code confirmed}.
-     */
-    boolean waitUntilIdle(boolean confirmed) {
-        for (int intervalCount = 0; ; intervalCount++) {
-            List<SourceStatistics> sources = context.readSummary().sources().stream()
-                    .filter(source -> source.tradeDate().isBefore(tradeDate))
-                    .toList();
-            List<String> activeSources = sources.stream()
-                    .filter(source -> !observedSources.contains(source))
-                    .map(source -> "source " + source.source() + " for " + source.tradeDate())
-                    .toList();
-            observedSources = sources;
-            if (activeSources.isEmpty() || (confirmed && intervalCount == MAX_INTERVAL_COUNT)) {
-                return true;
-            }
-            if (intervalCount == MAX_INTERVAL_COUNT) {
-                context.onWarning()
-                        .accept(
-                                "the dates before " + tradeDate + " stay open, because bookings still arrive from "
-                                        + String.join(", ", activeSources)
-                                        + "; run eod again when they have ended, with --restate to include them in the cut, or pass --confirm to refuse the rest permanently");
-                return false;
-            }
-            context.sleeper().accept(IDLE_INTERVAL);
-        }
-    }
-
-    /** Returns the cluster's answer to the last attempt, or nothing if a source is still active. */
-    Optional<Result> closeEarlierDates(boolean confirmed) throws IOException {
+    /** Returns the last attempt, or nothing if the guard lets no date close. */
+    Optional<Closing> closeEarlierDates(boolean confirmed) throws IOException {
         for (int attempt = 1; ; attempt++) {
-            if (!waitUntilIdle(confirmed)) {
+            LedgerSummary summary = guard.waitUntilIdle().orElse(null);
+            if (summary == null) {
                 return Optional.empty();
             }
-            LedgerSummary summary = context.readSummary();
-            List<Path> files = new ArrayList<>();
-            for (OpenDate date : OpenDate.groupSources(summary.sources(), tradeDate::isAfter)) {
-                FillArchive archive = writtenArchives.computeIfAbsent(date.tradeDate(), this::openArchive);
-                archive.extendTo(date, summary.position());
-                files.add(archive.getFile());
+            LocalDate firstOpenDate = guard.selectFirstOpenDate(summary).orElse(null);
+            List<Path> files = extendArchives(summary, Objects.requireNonNullElse(firstOpenDate, LocalDate.EPOCH));
+            if (firstOpenDate == null) {
+                guard.reportUnfinishedSources();
+                return Optional.empty();
             }
-            Result result = context.submitCommand(
-                    new CloseDates(tradeDate, summary.position(), FileChecksums.computeSha256(files), confirmed));
+            Result result = context.submitCommand(new CloseDates(
+                    firstOpenDate,
+                    summary.position(),
+                    FileChecksums.computeSha256(files),
+                    confirmed || guard.followsPreviousEndOfDay()));
+            if (result.isSuccess()) {
+                guard.reportUnfinishedSources();
+            }
             if (result.reason() != Reason.ARCHIVE_INCOMPLETE || attempt == MAX_ATTEMPT_COUNT) {
-
-                return Optional.of(result);
+                return Optional.of(new Closing(firstOpenDate, result));
             }
-            if (attempt == 1 && confirmed) {
-                waitUntilIdle(confirmed);
-                boolean isFrozen = context.submitCommand(new FreezeDates(tradeDate, confirmed))
+            if (attempt == 1 && confirmed && guard.waitUntilIdle().isPresent()) {
+                boolean isFrozen = context.submitCommand(new FreezeDates(firstOpenDate, confirmed))
                         .isSuccess();
                 context.onWarning()
                         .accept("a fill for an earlier date arrived during the archive; "
@@ -102,26 +71,40 @@ final class DateCloser {
         }
     }
 
+    /** Returns the archives of the dates before {@code firstOpenDate}. One of an earlier attempt is kept current too. */
+    private List<Path> extendArchives(LedgerSummary summary, LocalDate firstOpenDate) throws IOException {
+        List<Path> files = new ArrayList<>();
+        for (OpenDate date : OpenDate.groupSources(
+                summary.sources(), day -> day.isBefore(firstOpenDate) || writtenArchives.containsKey(day))) {
+            FillArchive archive = writtenArchives.computeIfAbsent(date.tradeDate(), this::openArchive);
+            archive.extendTo(date, summary.position());
+            if (date.tradeDate().isBefore(firstOpenDate)) {
+                files.add(archive.getFile());
+            }
+        }
+        return files;
+    }
+
     boolean hasArchivedDates() {
         return !writtenArchives.isEmpty();
     }
 
     /**
      * Lists the directory's archives in {@code manifest}. A run with another directory may have closed a date after more
-     * fills arrived, even if this run's closing was applied, so each is first completed up to {@code closingPosition}.
+     * fills arrived, even if this run's closing was applied, so each is first completed up to {@code closing}.
      */
-    void addArchives(Manifest manifest, long closingPosition) throws IOException {
+    void addArchives(Manifest manifest, Closing closing) throws IOException {
         SortedSet<LocalDate> dates = new TreeSet<>(manifest.getClosedDates());
         dates.addAll(FillArchive.listDates(directory));
         List<LocalDate> closedDates = new ArrayList<>();
         List<LocalDate> unverifiedDates = new ArrayList<>();
-        for (LocalDate date : dates.headSet(tradeDate)) {
+        for (LocalDate date : dates.headSet(closing.firstOpenDate())) {
             FillArchive archive = writtenArchives.getOrDefault(date, openArchive(date));
             boolean isListed = manifest.getClosedDates().contains(date);
             if (isListed) {
                 manifest.requireIntactArchive(archive.getFile());
             }
-            if (isListed || archive.tryCompleteTo(closingPosition)) {
+            if (isListed || archive.tryCompleteTo(closing.result().position())) {
                 closedDates.add(date);
             } else {
                 unverifiedDates.add(date);

@@ -1,6 +1,7 @@
 package io.ruthven.eod;
 
 import io.ruthven.client.RetirementClient;
+import io.ruthven.eod.DateCloser.Closing;
 import io.ruthven.eod.EndOfDayRequest.Option;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.CreateCut;
@@ -44,50 +45,60 @@ public final class EndOfDayJob {
     public Manifest run() throws IOException {
         try (DirectoryLock lock = DirectoryLock.acquire(request.outputDirectory())) {
             Extract extract = new Extract(lock.getDirectory(), tradeDate);
-            DateCloser closer = new DateCloser(context, lock.getDirectory(), tradeDate);
+            ClosingGuard guard = new ClosingGuard(context, request);
+            DateCloser closer = new DateCloser(context, lock.getDirectory(), guard);
             extract.checkCluster(context, request);
-            boolean mayClose = closer.waitUntilIdle(request.hasOption(Option.CONFIRM));
-            CutInfo pinnedCut = pinCut();
+            boolean isIdle = guard.waitUntilIdle().isPresent();
+            CutInfo pinnedCut = pinCut(guard);
             EndOfDay endOfDay = getEndOfDay(pinnedCut);
             Manifest manifest;
             try (Cut cut = extract.findIntactCut(pinnedCut).orElseGet(() -> downloadCut(pinnedCut))) {
                 manifest = extract.writeCut(context, cut, endOfDay);
             }
-            Result closing = mayClose
+            Closing closing = isIdle
                     ? closer.closeEarlierDates(request.hasOption(Option.CONFIRM))
                             .orElse(null)
                     : null;
-            if (closing == null) {
-                describeOpenItems(manifest, context.readSummary(), endOfDay);
-                extract.writeManifest(manifest);
-                return manifest;
+            if (closing != null) {
+                requireSuccess(closing.result(), "close the dates before " + closing.firstOpenDate());
+                closer.addArchives(manifest, closing);
             }
-            requireSuccess(closing, "close the dates before " + tradeDate);
-            closer.addArchives(manifest, closing.position());
-
             LedgerSummary summary = context.readSummary();
             if (!tradeDate.isBefore(summary.firstOpenDate())) {
-                retireRows(manifest);
+                if (closing != null) {
+                    retireRows(manifest, summary.firstOpenDate());
+                }
                 describeOpenItems(manifest, summary, endOfDay);
             }
+            manifest.setUnfinishedSources(guard.getUnfinishedSources());
             extract.writeManifest(manifest);
             if (closer.hasArchivedDates()) {
                 requestCheckpoint();
+            }
+            if (summary.firstOpenDate().isBefore(tradeDate)) {
+                guard.checkDeferredDates(summary);
             }
             return manifest;
         }
     }
 
-    private CutInfo pinCut() {
+    private Result submitPin(boolean confirmed) {
         RandomGenerator random = context.client().getPlatform().getRandom();
-        String requestId = "eod-" + new UUID(random.nextLong(), random.nextLong());
-        Result result = context.submitCommand(new PinEndOfDay(
+        return context.submitCommand(new PinEndOfDay(
                 tradeDate,
-                requestId,
+                "eod-" + new UUID(random.nextLong(), random.nextLong()),
                 selectMarksVersion(),
                 CreateCut.FORMAT_VERSION,
                 request.hasOption(Option.RESTATE),
-                request.hasOption(Option.CONFIRM)));
+                confirmed));
+    }
+
+    private CutInfo pinCut(ClosingGuard guard) {
+        Result firstResult = submitPin(request.hasOption(Option.CONFIRM));
+        // The cluster checks this last, so the confirmation overrides no other check.
+        Result result = firstResult.reason() == Reason.CLOSES_SEVERAL_DATES && guard.followsPreviousEndOfDay()
+                ? submitPin(true)
+                : firstResult;
         requireSuccess(result, "pin the cut of " + tradeDate);
         CutInfo pinnedCut = context.findCut(result.position())
                 .orElseThrow(() -> new EndOfDayException("the pinned cut " + result.position() + " was released"));
@@ -131,12 +142,13 @@ public final class EndOfDayJob {
         return earlierVersion.orElse("");
     }
 
-    private void retireRows(Manifest manifest) {
+    private void retireRows(Manifest manifest, LocalDate firstOpenDate) {
         RetirementClient retirements = new RetirementClient(context.client(), context.awaiter());
         if (!request.hasOption(Option.KEEP_EXPIRED)) {
             manifest.addRetiredInstruments(retirements.retireExpiredInstruments(tradeDate));
         }
-        if (request.hasOption(Option.RETIRE_FLAT_ROWS)) {
+        // Each trade date can retire an instrument's rows only once, so that waits until all earlier dates are closed.
+        if (request.hasOption(Option.RETIRE_FLAT_ROWS) && firstOpenDate.equals(tradeDate)) {
             List<Instrument> instruments =
                     context.awaiter().await(context.client().listInstruments()).value();
             retirements.retireFlatRows(

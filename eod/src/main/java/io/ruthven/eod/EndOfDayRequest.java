@@ -8,12 +8,18 @@ import java.util.Set;
  * The parameters of an {@link EndOfDayJob}.
  *
  * @param marksVersion empty for the latest version or, in a restatement, for that of the earlier revision
+ * @param finishedSources the sources that are known to have no unsent booking of a date before {@code tradeDate}
  */
-public record EndOfDayRequest(LocalDate tradeDate, Path outputDirectory, String marksVersion, Set<Option> options) {
+public record EndOfDayRequest(
+        LocalDate tradeDate,
+        Path outputDirectory,
+        String marksVersion,
+        Set<Option> options,
+        Set<Integer> finishedSources) {
     public enum Option {
         /** Pins a new revision even if the date has one. */
         RESTATE,
-        /** Accepts a date without fills, closing more than one open date, and freezing dates that still receive fills. */
+        /** Accepts a date without fills, and closes every earlier date, even one that a source has not finished. */
         CONFIRM,
         /** Retires no expired instrument. */
         KEEP_EXPIRED,
@@ -23,6 +29,11 @@ public record EndOfDayRequest(LocalDate tradeDate, Path outputDirectory, String 
 
     public EndOfDayRequest {
         options = Set.copyOf(options);
+        finishedSources = Set.copyOf(finishedSources);
+    }
+
+    public EndOfDayRequest(LocalDate tradeDate, Path outputDirectory, String marksVersion, Set<Option> options) {
+        this(tradeDate, outputDirectory, marksVersion, options, Set.of());
     }
 
     boolean hasOption(Option option) {

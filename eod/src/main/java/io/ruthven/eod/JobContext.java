@@ -10,6 +10,8 @@ import io.ruthven.protocol.command.CutPage;
 import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.wire.ClusterHealth;
+import io.ruthven.protocol.wire.ClusterHealth.Availability;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.RequestFailedException;
@@ -89,6 +91,16 @@ public record JobContext(
 
     public LongConsumer startProgress(String unit) {
         return progressFactory.apply(unit);
+    }
+
+    /** Returns whether the cluster refuses fills for lack of memory or disk space. */
+    boolean isAtResourceLimit() {
+        return awaiter.await(client.getStatus())
+                .findHealth()
+                .map(ClusterHealth::availability)
+                .filter(availability ->
+                        availability == Availability.MEMORY_FULL || availability == Availability.DISK_FULL)
+                .isPresent();
     }
 
     Result submitCommand(Command command) {

@@ -147,6 +147,13 @@ public final class Manifest {
         unverifiedDates.stream().map(LocalDate::toString).forEach(json.putArray("unverified_dates")::add);
     }
 
+    void setUnfinishedSources(List<SourceActivity> activities) {
+        ArrayNode array = json.putArray("unfinished_sources");
+        activities.forEach(activity -> array.addObject()
+                .put("source", activity.source())
+                .put("trade_date", activity.tradeDate().toString()));
+    }
+
     void addRetiredInstruments(int count) {
         json.put(
                 "retired_instrument_count",

@@ -10,8 +10,10 @@ import io.ruthven.eod.JobContext;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -44,8 +46,16 @@ public final class EndOfDayCommand extends ClientCommand {
     @Option(
             names = "--confirm",
             description =
-                    "Accept a date without fills, or closing several open dates or one that still receives fills.")
+                    "Accept a date without fills, and close every earlier date, even one that a source has not finished.")
     private boolean confirmed;
+
+    @Option(
+            names = "--finished-sources",
+            paramLabel = "SOURCE",
+            split = ",",
+            description =
+                    "These sources have no unsent fills of earlier dates, although they have booked no later date.")
+    private Set<Integer> finishedSources = new HashSet<>();
 
     @Option(names = "--keep-expired", description = "Do not retire expired instruments.")
     private boolean keepExpired;
@@ -70,7 +80,8 @@ public final class EndOfDayCommand extends ClientCommand {
                 tradeDate,
                 outputDirectory,
                 marksVersion,
-                flags.keySet().stream().filter(flags::get).collect(Collectors.toSet()));
+                flags.keySet().stream().filter(flags::get).collect(Collectors.toSet()),
+                finishedSources);
         JobContext context = JobContext.of(
                 client, unit -> startProgress(unit)::reportCount, warning -> printMessage("ruthven: " + warning));
         printResult(convertObject(new EndOfDayJob(context, request).run().toMap()));

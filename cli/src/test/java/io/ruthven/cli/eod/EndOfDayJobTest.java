@@ -52,12 +52,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the end-of-day library against one replica process, and acts between its steps. */
 class EndOfDayJobTest {
+    /** Late fills would otherwise keep their date open, which {@link UnfinishedSourceTest} covers. */
+    private static final Set<Integer> FINISHED_SOURCES = Set.of(7);
 
     @TempDir
     private Path directory;
@@ -108,33 +109,22 @@ class EndOfDayJobTest {
                         applyCommands(client, createFill(1, "late-" + remainingCount.getAndDecrement(), 1));
                     }
                 });
-        EndOfDayJob job =
-                new EndOfDayJob(context, new EndOfDayRequest(getDate(2), directory.resolve("out"), "", Set.of()));
+        EndOfDayJob job = new EndOfDayJob(
+                context, new EndOfDayRequest(getDate(2), directory.resolve("out"), "", Set.of(), FINISHED_SOURCES));
 
         assertThat(job.run().getClosedDates()).isEmpty();
         assertThat(warnings).singleElement().asString().contains("source 7 for 2026-03-01", "--confirm");
         assertThat(readColumns(directory.resolve("out/positions.csv"), "quantity"))
                 .containsExactly("22");
-        new EndOfDayJob(context, new EndOfDayRequest(getDate(2), directory.resolve("out"), "", Set.of(Option.RESTATE)))
+        new EndOfDayJob(
+                        context,
+                        new EndOfDayRequest(
+                                getDate(2), directory.resolve("out"), "", Set.of(Option.RESTATE), FINISHED_SOURCES))
                 .run();
 
         assertThat(readArchive("out", 1)).hasSize(26);
         assertThat(readColumns(directory.resolve("out/positions.csv"), "quantity"))
                 .containsExactly("27");
-    }
-
-    @Test
-    @Tag("known-issue")
-    void keepsADateOpenForASourceThatIsStillResending() throws IOException {
-        startCluster(2);
-        applyCommands(client, createFill(1, "a", 1), createFill(2, "b", 2));
-        runJob(2, "out", () -> client.submit(createFill(1, "a", 1)).join());
-
-        Reason reason = client.submit(createFill(1, "unsent", 4)).join().reason();
-
-        assertThatThrownBy(() -> assertThat(reason).isEqualTo(Reason.NONE))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("DATE_CLOSED");
     }
 
     @Test
@@ -493,7 +483,9 @@ class EndOfDayJobTest {
                 },
                 warning -> {});
         return new EndOfDayJob(
-                        context, new EndOfDayRequest(getDate(day), directory.resolve(outputName), "", Set.of(options)))
+                        context,
+                        new EndOfDayRequest(
+                                getDate(day), directory.resolve(outputName), "", Set.of(options), FINISHED_SOURCES))
                 .run();
     }
 
@@ -503,13 +495,21 @@ class EndOfDayJobTest {
     }
 
     private Manifest runJob(JobContext context, int day, String outputName) throws IOException {
-        return new EndOfDayJob(context, new EndOfDayRequest(getDate(day), directory.resolve(outputName), "", Set.of()))
+        return new EndOfDayJob(
+                        context,
+                        new EndOfDayRequest(
+                                getDate(day), directory.resolve(outputName), "", Set.of(), FINISHED_SOURCES))
                 .run();
     }
 
     private CommandResult runCommand(int day, String outputName) {
         return cluster.runCommand(
-                "eod", "--trade-date", getDate(day), "--output-directory", directory.resolve(outputName));
+                "eod",
+                "--trade-date",
+                getDate(day),
+                "--output-directory",
+                directory.resolve(outputName),
+                "--finished-sources=7");
     }
 
     private List<String> readArchive(String outputName, int day) throws IOException {

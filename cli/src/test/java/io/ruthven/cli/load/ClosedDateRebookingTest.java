@@ -136,7 +136,7 @@ class ClosedDateRebookingTest {
     }
 
     private void runEndOfDay(String date) {
-        cluster.runJson("eod", "--trade-date", date, "--output-directory", directory.resolve(date));
+        cluster.runJson("eod", "--trade-date", date, "--output-directory", directory.resolve(date), "--confirm");
     }
 
     private String getQuantity() {

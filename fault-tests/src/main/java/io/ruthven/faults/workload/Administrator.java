@@ -60,6 +60,8 @@ final class Administrator {
                         "--trade-date=" + CommandFactory.TRADE_DATE,
                         "--output-directory=" + outputDirectory,
                         "--keep-expired",
+                        // It has sent the previous date, and a fault may delay its first fill of this one.
+                        "--finished-sources=1",
                         "--restate=" + isEndOfDayComplete));
         isEndOfDayComplete = position.isPresent();
         if (isEndOfDayComplete) {

@@ -68,6 +68,8 @@ public record Frame(long requestId, Message message) {
                         in.hasRemaining() && in.readBoolean(),
                         in.hasRemaining() && in.readBoolean())),
         new Type(71, ReplicaStatus.class, ReplicaStatus::decode),
+        new Type(21, Request.GetIntakeStatus.class, in -> new Request.GetIntakeStatus()),
+        new Type(72, IntakeStatus.class, IntakeStatus::decode),
     };
 
     /** Returns the frame to send on a connection that has negotiated {@code protocolVersion}. */

@@ -81,6 +81,9 @@ public sealed interface Request extends Message {
     /** Answered by {@link ReplicaStatus}, also during recovery. */
     record GetStatus() implements Request {}
 
+    /** Answered by {@link IntakeStatus}. Only the replicas that support state machine version 3 know it. */
+    record GetIntakeStatus() implements Request {}
+
     /** Keeps a quiet connection open; answered by {@link Response.Done}, without waking the sequencer. */
     record Ping() implements Request {
         @Override

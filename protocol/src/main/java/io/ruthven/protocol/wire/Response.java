@@ -12,7 +12,8 @@ public sealed interface Response extends Message
                 Response.Done,
                 Response.Failure,
                 Response.LeaderNotice,
-                ReplicaStatus {
+                ReplicaStatus,
+                IntakeStatus {
 
     /**
      * One encoded result for each command of a submission, in order.

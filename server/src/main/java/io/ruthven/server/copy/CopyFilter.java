@@ -2,6 +2,7 @@ package io.ruthven.server.copy;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.Bytes;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.CommandPermissions;
 import io.ruthven.protocol.command.CommandType;
@@ -100,6 +101,8 @@ public final class CopyFilter {
                                         copies)) {
                     remaining.writeRaw(buffer, copiedOffset, offsets[index] - copiedOffset);
                     copiedOffset = offsets[index + 1];
+                    copies.lastEpochDay = Bytes.getUnsignedShort(buffer, bodyOffsets[index]);
+                    copies.lastSource = FillView.peekSource(buffer, bodyOffsets[index]);
                 }
             }
         }

@@ -12,6 +12,10 @@ public final class CopyList {
 
     boolean hasOnlyFills;
 
+    // The trade date and source of the last copy.
+    int lastEpochDay;
+    int lastSource;
+
     /** Consecutive copies mostly have their originals in one batch, which is then listed once. */
     private final List<PublishedBatch> batches = new ArrayList<>();
 
@@ -25,6 +29,14 @@ public final class CopyList {
     /** Returns whether every command of the submission is a fill. {@link #clear} keeps this value. */
     public boolean hasOnlyFills() {
         return hasOnlyFills;
+    }
+
+    public int getLastEpochDay() {
+        return lastEpochDay;
+    }
+
+    public int getLastSource() {
+        return lastSource;
     }
 
     public int getCount() {

@@ -3,10 +3,12 @@ package io.ruthven.server.sequencer;
 import io.ruthven.consensus.RaftStatus;
 import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.consensus.VoterState;
+import io.ruthven.protocol.wire.IntakeStatus;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.server.store.StateStore;
+import java.time.LocalDate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -18,6 +20,13 @@ record ControlService(
         StateStore store,
         ReplicaRole role) {
     Response answerRequest(Request request) {
+        if (request instanceof Request.GetIntakeStatus) {
+            LocalDate firstOpenDate =
+                    applier.isLoaded() ? applier.getState().getSummary().firstOpenDate() : LocalDate.EPOCH;
+            return new IntakeStatus(
+                    Runtime.getRuntime().maxMemory(),
+                    applier.getProposals().getResends().listResends(firstOpenDate));
+        }
         return request instanceof Request.GetStatus ? getStatus() : role.answerOperatorRequest(request);
     }
 

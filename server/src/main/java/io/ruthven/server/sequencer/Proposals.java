@@ -46,6 +46,7 @@ final class Proposals {
     private final ArrayDeque<List<SubmittedBatch>> spareLists = new ArrayDeque<>();
     private final CopyTable copyTable = new CopyTable();
     private final RecentAmendments amendments = new RecentAmendments();
+    private final ResendTracker resends = new ResendTracker();
     private Proposal open = new Proposal(new ArrayList<>());
     private long openEntryNumber;
     private long committedEntryNumber;
@@ -75,6 +76,10 @@ final class Proposals {
     /** Returns a number that identifies the entry which {@link #addBatch} extends. */
     long getOpenEntryNumber() {
         return openEntryNumber;
+    }
+
+    ResendTracker getResends() {
+        return resends;
     }
 
     CopyTable getCopyTable() {
@@ -235,6 +240,7 @@ final class Proposals {
                 countEntryStart(batch, -1);
                 undecidedUnloadCount -= batch.mayUnloadMarks() ? 1 : 0;
                 batch.getSubmission().getQueue().earlyResults.recordDecision(proposal.entryNumber, applied.position());
+                batch.recordResends(resends, applied.position());
                 batch.complete(applied, nowNs, listener);
             }
             proposal.batches.clear();

@@ -57,6 +57,10 @@ final class SubmittedBatch {
 
     private int offset;
     private @Nullable PublishedBatch published;
+
+    /** The position of the first logged command; 0 if no log entry has applied this batch. */
+    private long firstPosition;
+
     private boolean isSequenceLogged;
     private long loggedClientId;
     private boolean isLikelyReplay;
@@ -128,6 +132,7 @@ final class SubmittedBatch {
         commands.clear();
         submission = null;
         published = null;
+        firstPosition = 0;
         repeatCheck = null;
         catalogReads = null;
         hasOnlyTrades = true;
@@ -167,7 +172,7 @@ final class SubmittedBatch {
     }
 
     void applyCommands(StateMachine state) {
-        long firstPosition = state.getPosition() + 1;
+        firstPosition = state.getPosition() + 1;
         state.applyBatch(commands, getLoggedPrincipal());
         if (published != null) {
             published.recordResults(commands, firstPosition, state);
@@ -406,6 +411,16 @@ final class SubmittedBatch {
             index = commands.findSingleApplyCommand(index + 1);
         }
         return Math.min(index, limit);
+    }
+
+    /** Requires that the batch is decided. The copies of a submission count as preceding its first batch. */
+    void recordResends(ResendTracker resends, long appliedPosition) {
+        long previousPosition = firstPosition == 0 ? appliedPosition : firstPosition - 1;
+        CopyList copies = getSubmission().copies;
+        if (startIndex == 0 && copies.getCount() > 0) {
+            resends.recordResend(copies.getLastEpochDay(), copies.getLastSource(), previousPosition);
+        }
+        resends.recordDuplicates(commands, previousPosition);
     }
 
     /** Reports the batch as decided, which answers its submission if it is the last. */

@@ -1,0 +1,187 @@
+package io.ruthven.cli.eod;
+
+import static io.ruthven.cli.eod.Bookings.applyCommands;
+import static io.ruthven.cli.eod.Bookings.createFill;
+import static io.ruthven.cli.eod.Bookings.getDate;
+import static java.math.BigDecimal.ONE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ruthven.cli.local.LocalClusterSettings;
+import io.ruthven.cli.testing.ClusterFixture;
+import io.ruthven.client.Awaiter;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.eod.EndOfDayJob;
+import io.ruthven.eod.EndOfDayRequest;
+import io.ruthven.eod.JobContext;
+import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Status;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Source 7 trades daily. Source 9 is silent, with or without a backlog. */
+class UnfinishedSourceTest {
+    @TempDir
+    private Path directory;
+
+    private final List<String> warnings = new ArrayList<>();
+    private Runnable duringIdleInterval = () -> {};
+    private ClusterFixture cluster;
+    private RuthvenClient client;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = ClusterFixture.start(directory, LocalClusterSettings.DEFAULT.withReplicaCount(1));
+        client = Bookings.openBook(cluster);
+    }
+
+    @AfterEach
+    void stopCluster() {
+        client.close();
+        cluster.close();
+    }
+
+    @Test
+    void keepsDatesOpenUntilASilentSourceHasPassedThem() throws IOException {
+        applyCommands(client, createSource9Fill(1, "sent"));
+        for (int day = 1; day <= 4; day++) {
+            assertThat(runTradeDate(day)).isEmpty();
+        }
+        assertThat(warnings)
+                .hasSize(3)
+                .allSatisfy(warning -> assertThat(warning).contains("source 9 for 2026-03-01", "--finished-sources 9"));
+
+        applyCommands(
+                client,
+                createSource9Fill(1, "backlog"),
+                createSource9Fill(2, "backlog"),
+                createSource9Fill(3, "backlog"));
+        assertThat(runTradeDate(5)).containsExactly(getDate(1), getDate(2));
+        assertThat(Bookings.readColumns(directory.resolve("5/fills-2026-03-01.csv.gz"), "fill_id"))
+                .containsExactly("sent", "daily", "backlog");
+
+        applyCommands(client, createSource9Fill(3, "rest"), createSource9Fill(6, "new"));
+        assertThat(runTradeDate(6)).containsExactly(getDate(3), getDate(4), getDate(5));
+    }
+
+    @Test
+    void nightSessionBeforeTheLastBookingDoesNotFinishADate() throws IOException {
+        applyCommands(client, createSource9Fill(2, "night"), createSource9Fill(1, "sent"));
+        assertThat(runTradeDate(2)).isEmpty();
+        applyCommands(client, createSource9Fill(1, "backlog"));
+    }
+
+    @Test
+    void keepsADateOpenForASourceThatStoppedDuringAResend() throws IOException {
+        applyCommands(client, createFill(1, "a", 1), createFill(2, "b", 2));
+        resendFill(createFill(1, "a", 1));
+        assertThat(runJob(2)).isEmpty();
+
+        applyCommands(client, createFill(1, "unsent", 4));
+        resendFill(createFill(2, "b", 2));
+        assertThat(runJob(2)).containsExactly(getDate(1));
+    }
+
+    @Test
+    void keepsADateOpenForASourceThatResendsBesideNewFills() throws IOException {
+        applyCommands(client, createFill(1, "a", 1));
+        AtomicInteger fillCount = new AtomicInteger();
+        duringIdleInterval = () -> {
+            resendFill(createFill(1, "a", 1));
+            applyCommands(client, createFill(2, "new-" + fillCount.incrementAndGet(), 1));
+        };
+        assertThat(runTradeDate(2)).isEmpty();
+        applyCommands(client, createFill(1, "unsent", 4));
+    }
+
+    @Test
+    void fileThatRepeatsTheEarlierDateFirstFinishesIt() throws IOException {
+        String rows = "trade_date,source,fill_id,account_id,instrument_id,quantity,price\n2026-03-01,9,a,1,1,1,1\n";
+        cluster.loadCsv("fills", rows).assertExitStatus(0);
+        cluster.loadCsv("fills", rows + "2026-03-02,9,b,1,1,1,1\n").assertExitStatus(0);
+        assertThat(runJob(2)).containsExactly(getDate(1));
+    }
+
+    @Test
+    void failsAfterTheExtractOnceTooManyDatesAreOpen() throws IOException {
+        applyCommands(client, createSource9Fill(1, "only"));
+        for (int day = 1; day <= 26; day++) {
+            assertThat(runTradeDate(day)).isEmpty();
+        }
+        assertThatThrownBy(() -> runTradeDate(27)).hasMessageContainingAll("26 earlier dates", "--finished-sources 9");
+        assertThat(directory.resolve("27/manifest.json"))
+                .content()
+                .contains("\"unfinished_sources\":[{\"source\":9,\"trade_date\":\"2026-03-01\"}]");
+
+        assertThat(cluster.runJson(
+                                "eod",
+                                "--trade-date",
+                                getDate(27),
+                                "--output-directory",
+                                directory.resolve("27"),
+                                "--finished-sources=8,9")
+                        .get("closed_dates"))
+                .hasSize(26);
+    }
+
+    @Test
+    void dateAfterASkippedEndOfDayStillNeedsConfirmation() throws IOException {
+        runTradeDate(1);
+        applyCommands(client, createFill(2, "a", 1));
+        assertThatThrownBy(() -> runTradeDate(3)).hasMessageContaining("closes_several_dates");
+    }
+
+    @Test
+    @Tag("known-issue")
+    void keepsADateOpenForASourceThatHasNeverBooked() throws IOException {
+        runTradeDate(1);
+        runTradeDate(2);
+        Reason reason = client.submit(createSource9Fill(1, "first")).join().reason();
+        assertThatThrownBy(() -> assertThat(reason).isEqualTo(Reason.NONE))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("DATE_CLOSED");
+    }
+
+    private static Fill createSource9Fill(int day, String text) {
+        return Fill.of(new FillId(getDate(day), 9, text), 1, 1, ONE, ONE);
+    }
+
+    private void resendFill(Fill fill) {
+        assertThat(client.submit(fill).join().status()).isEqualTo(Status.DUPLICATE);
+    }
+
+    private List<LocalDate> runTradeDate(int day) throws IOException {
+        applyCommands(client, createFill(day, "daily", 1));
+        return runJob(day);
+    }
+
+    /** Returns the dates that the end of day has closed. */
+    private List<LocalDate> runJob(int day) throws IOException {
+        JobContext context = new JobContext(
+                client,
+                client.getCutClient()::getCut,
+                ForkJoinPool.commonPool(),
+                Awaiter.BLOCKING,
+                unit -> count -> {},
+                warnings::add,
+                duration -> duringIdleInterval.run());
+        return new EndOfDayJob(
+                        context,
+                        new EndOfDayRequest(getDate(day), directory.resolve(Integer.toString(day)), "", Set.of()))
+                .run()
+                .getClosedDates();
+    }
+}

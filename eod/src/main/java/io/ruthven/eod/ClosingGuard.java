@@ -1,0 +1,182 @@
+package io.ruthven.eod;
+
+import io.ruthven.eod.EndOfDayRequest.Option;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.LedgerSummary;
+import io.ruthven.protocol.wire.IntakeStatus;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
+
+/**
+ * Decides which of the dates before an end of day may close. Closing refuses a source's backlog, and silence does not
+ * tell a gateway that is down from one without trades. So a source has finished a date only if the last booking that it
+ * sent has a later date, or if the operator says so.
+ */
+final class ClosingGuard {
+    /** Longer than a failover or a gateway's reconnection. */
+    private static final Duration IDLE_INTERVAL = Duration.ofSeconds(3);
+
+    private static final int MAX_INTERVAL_COUNT = 20;
+
+    /** More than the trade dates of a month. */
+    private static final int MAX_DEFERRED_DATE_COUNT = 25;
+
+    /** Limits the identities of the deferred dates, of up to 7 bytes each, to a tenth of the heap. */
+    private static final int HEAP_BYTES_PER_DEFERRED_ID = 70;
+
+    private final JobContext context;
+    private final EndOfDayRequest request;
+    private final LocalDate tradeDate;
+
+    /** Accumulates, because a replica that stops takes its duplicates with it. */
+    private final Set<SourceActivity> observedActivities = new HashSet<>();
+
+    private List<SourceActivity> unfinishedSources = List.of();
+    private long minHeapBytes = Long.MAX_VALUE;
+
+    ClosingGuard(JobContext context, EndOfDayRequest request) {
+        this.context = context;
+        this.request = request;
+        this.tradeDate = request.tradeDate();
+    }
+
+    /**
+     * Waits until the earlier dates have received neither a booking nor a duplicate for {@link #IDLE_INTERVAL}, because a
+     * source may send new fills beside its backlog. Returns the summary at that time; at the timeout, only with {@link
+     * Option#CONFIRM}.
+     */
+    Optional<LedgerSummary> waitUntilIdle() {
+        for (int intervalCount = 0; ; intervalCount++) {
+            LedgerSummary summary = context.readSummary();
+            List<IntakeStatus> statuses =
+                    context.awaiter().await(context.client().listIntakeStatuses());
+            minHeapBytes =
+                    statuses.stream().mapToLong(IntakeStatus::maxHeapBytes).reduce(minHeapBytes, Math::min);
+            List<SourceActivity> activities = SourceActivity.listActivities(summary, statuses);
+            List<SourceActivity> activeSources = activities.stream()
+                    .filter(activity ->
+                            activity.tradeDate().isBefore(tradeDate) && !observedActivities.contains(activity))
+                    .toList();
+            observedActivities.addAll(activities);
+            if (activeSources.isEmpty() || (request.hasOption(Option.CONFIRM) && intervalCount == MAX_INTERVAL_COUNT)) {
+                unfinishedSources = findUnfinishedSources(summary.firstOpenDate());
+                return Optional.of(summary);
+            }
+            if (intervalCount == MAX_INTERVAL_COUNT) {
+                unfinishedSources = selectLatestBySource(activeSources);
+                context.onWarning()
+                        .accept(
+                                "the dates before " + tradeDate + " stay open, because bookings still arrive from "
+                                        + SourceActivity.describeSources(activeSources)
+                                        + "; run eod again when they have ended, with --restate to include them in the cut, or pass --confirm to refuse the rest");
+                return Optional.empty();
+            }
+            context.sleeper().accept(IDLE_INTERVAL);
+        }
+    }
+
+    /**
+     * Returns the latest date that may become the first open one, given the {@code summary} of {@link #waitUntilIdle}.
+     * The cluster requires that it has an end of day.
+     */
+    Optional<LocalDate> selectFirstOpenDate(LedgerSummary summary) {
+        if (unfinishedSources.isEmpty() || request.hasOption(Option.CONFIRM)) {
+            return Optional.of(tradeDate);
+        }
+        return unfinishedSources.stream()
+                .map(SourceActivity::tradeDate)
+                .min(LocalDate::compareTo)
+                .map(listEndedDates(summary)::floor);
+    }
+
+    /** Returns whether at most one open date before the trade date was not already left open by an earlier end of day. */
+    boolean followsPreviousEndOfDay() {
+        LedgerSummary summary = context.readSummary();
+        LocalDate previousDate = listEndedDates(summary).lower(tradeDate);
+        return previousDate != null
+                && OpenDate.groupSources(
+                                        summary.sources(),
+                                        date -> !date.isBefore(previousDate) && date.isBefore(tradeDate))
+                                .size()
+                        <= 1;
+    }
+
+    /** Returns the last activity of each source that may have more bookings of an earlier date, as of the last wait. */
+    List<SourceActivity> getUnfinishedSources() {
+        return unfinishedSources;
+    }
+
+    /** Tells the operator what {@link #selectFirstOpenDate} has decided about the unfinished sources, if there are any. */
+    void reportUnfinishedSources() {
+        if (unfinishedSources.isEmpty()) {
+            return;
+        }
+        String cause = "no booking of a later date follows the last one of "
+                + SourceActivity.describeSources(unfinishedSources);
+        context.onWarning()
+                .accept(
+                        request.hasOption(Option.CONFIRM)
+                                ? "--confirm closes the dates before " + tradeDate + ", although " + cause
+                                        + "; book any backlog with 'load fills --rebook-closed-dates'"
+                                : "dates before " + tradeDate + " stay open, because " + cause
+                                        + "; a later eod closes them once there is one. " + describeRemedy());
+    }
+
+    /** Throws {@link EndOfDayException} if the earlier dates that are still open in {@code summary} endanger the heap. */
+    void checkDeferredDates(LedgerSummary summary) {
+        List<OpenDate> dates = OpenDate.groupSources(summary.sources(), tradeDate::isAfter);
+        long bookingCount = dates.stream().mapToLong(OpenDate::getFillCount).sum();
+        if (dates.size() > MAX_DEFERRED_DATE_COUNT
+                || bookingCount > minHeapBytes / HEAP_BYTES_PER_DEFERRED_ID
+                || (!dates.isEmpty() && context.isAtResourceLimit())) {
+            throw new EndOfDayException(
+                    "the extract is complete, but the cluster cannot free the memory and disk space of " + dates.size()
+                            + " earlier dates with "
+                            + bookingCount + " bookings, which stay open for "
+                            + SourceActivity.describeSources(unfinishedSources) + ". " + describeRemedy());
+        }
+    }
+
+    private String describeRemedy() {
+        return "If these sources have no backlog, run eod again with --finished-sources "
+                + unfinishedSources.stream()
+                        .map(activity -> Integer.toString(activity.source()))
+                        .collect(Collectors.joining(","));
+    }
+
+    /** The back office books interactively, so it has no backlog. */
+    private List<SourceActivity> findUnfinishedSources(LocalDate firstOpenDate) {
+        return selectLatestBySource(observedActivities.stream()
+                        .filter(activity -> !activity.tradeDate().isBefore(firstOpenDate))
+                        .toList())
+                .stream()
+                .filter(activity -> activity.tradeDate().isBefore(tradeDate)
+                        && activity.source() != FillId.BACK_OFFICE_SOURCE
+                        && !request.finishedSources().contains(activity.source()))
+                .toList();
+    }
+
+    private static List<SourceActivity> selectLatestBySource(List<SourceActivity> activities) {
+        Map<Integer, SourceActivity> latestBySource = new TreeMap<>();
+        activities.forEach(activity ->
+                latestBySource.merge(activity.source(), activity, BinaryOperator.maxBy(SourceActivity.ARRIVAL_ORDER)));
+        return List.copyOf(latestBySource.values());
+    }
+
+    private static NavigableSet<LocalDate> listEndedDates(LedgerSummary summary) {
+        return summary.endOfDayCuts().stream()
+                .map(cut -> Objects.requireNonNull(cut.endOfDay()).tradeDate())
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+}

@@ -1,0 +1,79 @@
+package io.ruthven.server.sequencer;
+
+import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.Group;
+import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.wire.IntakeStatus.Resend;
+import io.ruthven.state.prepare.PreparedBatch;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Remembers the last duplicate of each trade date and source, so that an end of day sees a source that is resending. */
+final class ResendTracker {
+    private static final long NO_KEY = -1;
+
+    private static final class Entry {
+        long position;
+        long sequenceNumber;
+    }
+
+    /** The key is the epoch day above the source. */
+    private final NavigableMap<Long, Entry> entries = new TreeMap<>();
+
+    private long resendCount;
+
+    // The latest lookup. Consecutive duplicates mostly have one date and source.
+    private long lastKey = NO_KEY;
+    private Entry lastEntry = new Entry();
+
+    /** Records the duplicates of a decided {@code batch} whose logged commands follow {@code previousPosition}. */
+    void recordDuplicates(PreparedBatch batch, long previousPosition) {
+        int unloggedCount = 0;
+        for (int index = batch.findSingleApplyCommand(0);
+                index < batch.getCommandCount();
+                index = batch.findSingleApplyCommand(index + 1)) {
+            if (batch.getStatus(index) == Status.DUPLICATE) {
+                recordCommand(batch, index, previousPosition + index - unloggedCount);
+            }
+            unloggedCount += batch.hasEarlyResult(index) ? 1 : 0;
+        }
+    }
+
+    void recordResend(int epochDay, int source, long position) {
+        long key = ((long) epochDay << Short.SIZE) | source;
+        if (key != lastKey) {
+            lastKey = key;
+            lastEntry = entries.computeIfAbsent(key, unused -> new Entry());
+        }
+        lastEntry.position = position;
+        lastEntry.sequenceNumber = ++resendCount;
+    }
+
+    /** Also forgets the dates before {@code firstOpenDate}. */
+    List<Resend> listResends(LocalDate firstOpenDate) {
+        entries.headMap(firstOpenDate.toEpochDay() << Short.SIZE).clear();
+        return entries.entrySet().stream()
+                .map(entry -> new Resend(
+                        LocalDate.ofEpochDay(entry.getKey() >>> Short.SIZE),
+                        Short.toUnsignedInt(entry.getKey().shortValue()),
+                        entry.getValue().position,
+                        entry.getValue().sequenceNumber))
+                .toList();
+    }
+
+    private void recordCommand(PreparedBatch batch, int index, long position) {
+        if (batch.hasOnlyFills(index)) {
+            int fillIndex = batch.getFirstFill(index);
+            recordResend(
+                    batch.getFills().getEpochDay(fillIndex), batch.getFills().getSource(fillIndex), position);
+            return;
+        }
+        Command command = batch.getCommand(index);
+        if ((command instanceof Group group ? group.members().get(0) : command) instanceof Booking booking) {
+            recordResend(booking.id().getEpochDay(), booking.id().source(), position);
+        }
+    }
+}
