@@ -1,24 +1,33 @@
 package io.ruthven.eod;
 
+import io.ruthven.client.CutLister;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.IdBlock;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.risk.scenario.RetiredInstruments;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Looks up retired instruments in a cluster, and blocks. The cluster keeps only their IDs, but an end of day pins its cut
- * before it retires any, so the recent end-of-day cuts have their symbols.
+ * before it retires any, so the end-of-day cuts have their symbols.
  */
 public final class RetiredInstrumentFinder implements RetiredInstruments {
-    private static final int MAX_SEARCHED_CUT_COUNT = 10;
+    private static final int RECENT_CUT_COUNT = 10;
+
+    /** Bounds the time that a misspelt symbol takes to fail, because a replica rebuilds each cut. */
+    private static final int MAX_SEARCHED_CUT_COUNT = 128;
 
     private final RuthvenClient client;
     private final Set<String> symbols = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
@@ -26,6 +35,7 @@ public final class RetiredInstrumentFinder implements RetiredInstruments {
     /** The cuts whose instruments in {@link #retiredBlocks} have been added to {@link #symbols}. */
     private final Set<Long> searchedPositions = new HashSet<>();
 
+    private final Set<Integer> foundIds = new HashSet<>();
     private List<IdBlock> retiredBlocks = List.of();
     private IntPredicate isRetired = id -> false;
 
@@ -47,14 +57,36 @@ public final class RetiredInstrumentFinder implements RetiredInstruments {
             return true;
         }
         fetchRetiredIds();
-        List<CutInfo> cuts = retiredBlocks.isEmpty()
-                ? List.of()
-                : client.getSummary().join().value().endOfDayCuts();
-        int minIndex = Math.max(0, cuts.size() - MAX_SEARCHED_CUT_COUNT);
-        for (int index = cuts.size() - 1; index >= minIndex && !symbols.contains(symbol); index--) {
-            searchCut(cuts.get(index).position());
+        long retiredCount = retiredBlocks.stream()
+                .mapToLong(block -> (block.lastIndex() - block.index() + 1L) * Long.bitCount(block.bits()))
+                .sum();
+        BooleanSupplier isDecided = () -> symbols.contains(symbol) || foundIds.size() == retiredCount;
+        // The summary has the recent cuts, which mostly spares listing all of them.
+        List<CutInfo> recentCuts =
+                new ArrayList<>(client.getSummary().join().value().endOfDayCuts());
+        Collections.reverse(recentCuts);
+        searchCuts(recentCuts.stream().limit(RECENT_CUT_COUNT).toList(), isDecided);
+        if (!isDecided.getAsBoolean()) {
+            searchCuts(
+                    selectSearchOrder(new CutLister(client)
+                            .streamCuts(Long.MAX_VALUE, true)
+                            .filter(cut -> cut.endOfDay() != null)
+                            .toList()),
+                    isDecided);
         }
         return symbols.contains(symbol);
+    }
+
+    /** Returns the first of {@code newestFirst}, and then the others at halving intervals, since most instruments are in many cuts. */
+    static <T> List<T> selectSearchOrder(List<T> newestFirst) {
+        return IntStream.range(0, newestFirst.size())
+                .boxed()
+                .sorted(Comparator.comparingInt(index -> index < RECENT_CUT_COUNT
+                        ? Integer.MIN_VALUE
+                        : -Integer.numberOfTrailingZeros(newestFirst.size() - 1 - index)))
+                .limit(MAX_SEARCHED_CUT_COUNT)
+                .map(newestFirst::get)
+                .toList();
     }
 
     private void fetchRetiredIds() {
@@ -66,6 +98,12 @@ public final class RetiredInstrumentFinder implements RetiredInstruments {
         }
     }
 
+    private void searchCuts(List<CutInfo> cuts, BooleanSupplier isDecided) {
+        for (int index = 0; index < cuts.size() && !isDecided.getAsBoolean(); index++) {
+            searchCut(cuts.get(index).position());
+        }
+    }
+
     private void searchCut(long position) {
         if (searchedPositions.contains(position)) {
             return;
@@ -73,7 +111,10 @@ public final class RetiredInstrumentFinder implements RetiredInstruments {
         try (Cut cut = client.getCutClient().getCut(position).join()) {
             cut.decodeInstruments().stream()
                     .filter(instrument -> isRetired.test(instrument.id()))
-                    .forEach(instrument -> symbols.add(instrument.symbol()));
+                    .forEach(instrument -> {
+                        foundIds.add(instrument.id());
+                        symbols.add(instrument.symbol());
+                    });
         } catch (CompletionException e) {
             JobContext.requireErrorCode(e, ErrorCode.CUT_EXPIRED);
         }

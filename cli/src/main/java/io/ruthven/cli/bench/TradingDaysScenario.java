@@ -46,8 +46,13 @@ final class TradingDaysScenario {
                 job.getRiskClient().takeCut();
             }
             try (TemporaryDirectory extract = new TemporaryDirectory(options.getParentDirectory(), "ruthven-eod-")) {
+                // Each date has new sources, so the earlier ones never book a later date.
                 ClientProcess endOfDay = new ClientProcess(
-                        configFile, "eod", "--trade-date=" + date, "--output-directory=" + extract.getPath());
+                        configFile,
+                        "eod",
+                        "--trade-date=" + date,
+                        "--output-directory=" + extract.getPath(),
+                        "--confirm");
                 extract.addStopAction(endOfDay::killProcess);
                 endOfDay.waitForSuccess();
             }

@@ -67,6 +67,7 @@ final class LoadMarksCommand extends ClientCommand {
                 !baseVersion.isEmpty(),
                 dateCheck);
         dateCheck.checkMarks(marks, () -> client.listSplits().join().value());
+        dateCheck.checkNames(versionName, file, () -> client.getSummary().join().value());
         MarksVersion version = MarksVersion.of(
                 versionName,
                 marks,

@@ -6,8 +6,11 @@ import io.ruthven.csv.CsvException;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
 import io.ruthven.protocol.command.BookedAction;
+import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.command.Split;
+import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
@@ -17,7 +20,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses marks whose date is in doubt, because the date decides their units and whether they become live. */
@@ -37,6 +43,8 @@ final class MarksDateCheck {
 
     /** Beyond any trade date that {@code eod} accepts, and short of a mistyped year. */
     private static final int MAX_DAYS_AHEAD = 30;
+
+    private static final Pattern DATE_IN_NAME = Pattern.compile("(?<!\\d)(\\d{4})[-_.]?(\\d\\d)[-_.]?(\\d\\d)");
 
     private record RowDate(LocalDate date, String location) {}
 
@@ -113,6 +121,39 @@ final class MarksDateCheck {
                     && marks.stream().anyMatch(mark -> mark.instrumentId() == instrumentId)) {
                 throw new UsageException(subject + ", and the date is " + localDate + " here but " + versionDate
                         + " in UTC; pass --as-of with the market's offset");
+            }
+        }
+    }
+
+    /**
+     * Refuses undated marks whose version or file is named after an ended trade date, if they would replace marks that were
+     * loaded after that date's close. {@code summaryReader} is called only for such a name.
+     */
+    void checkNames(String versionName, Path file, Supplier<LedgerSummary> summaryReader) {
+        Set<String> namedDates = DATE_IN_NAME
+                .matcher(versionName + " " + file.getFileName())
+                .results()
+                .map(date -> date.group(1) + "-" + date.group(2) + "-" + date.group(3))
+                .collect(Collectors.toSet());
+        if (asOf != null
+                || namedDates.isEmpty()
+                || namedDates.contains(now.toLocalDate().toString())) {
+            return;
+        }
+        LedgerSummary summary = summaryReader.get();
+        List<String> versions = summary.marksVersions();
+        if (versions.isEmpty() || versions.contains(versionName)) {
+            return;
+        }
+        String liveVersion = versions.get(versions.size() - 1);
+        for (CutInfo cut : summary.endOfDayCuts()) {
+            LocalDate date = Objects.requireNonNull(cut.endOfDay()).tradeDate();
+            if (namedDates.contains(date.toString())
+                    && !List.of(liveVersion, versionName).contains(cut.marksVersion())) {
+                throw new UsageException("marks version '" + versionName + "' or its file " + file
+                        + " is named after the ended trade date " + date
+                        + ", and would replace the later live version '" + liveVersion
+                        + "'; pass --as-of with the time at which the marks were observed");
             }
         }
     }

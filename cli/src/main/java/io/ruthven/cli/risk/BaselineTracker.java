@@ -179,7 +179,7 @@ final class BaselineTracker {
                 .contains(id);
     }
 
-    /** Returns the entries of the opening positions and reversals of {@code date}. */
+    /** Returns the opening positions and reversals of {@code date}, without the changes that later splits and expiries add to them. */
     private static List<HistoryEntry> readCandidates(
             JobContext context, LocalDate date, long firstPosition, long lastPosition) {
         List<HistoryEntry> candidates = new ArrayList<>();
@@ -189,6 +189,7 @@ final class BaselineTracker {
                         lastPosition,
                         HistoryFilter.ofDate(date),
                         entries -> entries.stream()
+                                .filter(entry -> !entry.continuation())
                                 .filter(entry -> entry.command() instanceof OpeningPosition
                                         || entry.command() instanceof Reversal)
                                 .toList(),

@@ -19,6 +19,7 @@ import io.ruthven.risk.report.RiskCalculator;
 import io.ruthven.risk.report.RiskReport;
 import io.ruthven.risk.report.RiskSettings;
 import io.ruthven.risk.report.ScenarioExporter;
+import io.ruthven.risk.scenario.CutDates;
 import io.ruthven.risk.scenario.MarketData;
 import io.ruthven.risk.scenario.MarketDataFiles;
 import io.ruthven.risk.scenario.MissingDataException;
@@ -54,7 +55,7 @@ final class VarCommand extends BaseCommand {
             names = "--splits",
             paramLabel = "FILE",
             description =
-                    "The splits before the cut, with the columns of 'load splits' (default: those saved beside the cut, else the cluster's).")
+                    "The splits up to the cut and the last price, with the columns of 'load splits' (default: those saved beside the cut, else the cluster's).")
     private @Nullable Path splitsFile;
 
     @Option(
@@ -78,8 +79,9 @@ final class VarCommand extends BaseCommand {
         Cut cut = CutFile.readCut(cutFile);
         SplitHistory splits = splitsFile == null
                 ? findSplits(cut)
-                : SplitHistory.readFile(splitsFile, marketDataFiles.options(), cut);
-        MarketData marketData = new MarketData(marketDataFiles, MarketData.findLastPriceDate(cut));
+                : SplitHistory.readFile(splitsFile, marketDataFiles.options(), cut)
+                        .withLaterPricesCovered();
+        MarketData marketData = new MarketData(marketDataFiles, CutDates.of(cut).findLastPriceDate());
         RiskReport report = computeReport(cut, splits, marketData, settings);
         EndOfDayBaseline baseline = readBaseline(cut, report);
         JsonObject json = new ReportJson(report, baseline, null).toJson();

@@ -1,14 +1,17 @@
 package io.ruthven.cli.risk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.cli.testing.ClusterFixture;
 import io.ruthven.cli.testing.CommandResult;
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.OpeningPosition;
+import io.ruthven.protocol.command.PinEndOfDay;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -20,6 +23,7 @@ import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -55,6 +59,46 @@ class ValuationTest {
 
         assertThat(getFirmFigure("profit_since_eod", "--eod=" + directory.resolve("eod")))
                 .isEqualTo("0");
+    }
+
+    @Test
+    void reversedOpeningIsNoProfitAfterALateSplit() {
+        loadOpening();
+        loadCsv("marks", "instrument_id,mark\n1,50\n", "--marks-version=close", "--as-of=2026-03-03T21:00:00Z");
+        loadCsv(
+                "reversals",
+                "trade_date,booking_id,original_booking_id,original_trade_date,reason\n2026-03-04,R1,opening:2:1,2026-03-03,error\n");
+        loadSplit("2026-03-03", 2);
+        runEndOfDay("2026-03-03").assertExitStatus(0);
+
+        assertThat(getFirmFigure("profit_since_eod", "--eod=" + directory.resolve("eod")))
+                .isEqualTo("0");
+    }
+
+    @Test
+    void undatedMarksThatAreNamedAfterAnEndedDateReplaceNoLaterMarks() {
+        endFirstDate();
+        loadCsv("marks", "instrument_id,mark\n1,102\n", "--marks-version=close-2026-03-02-b");
+        loadCsv("marks", "instrument_id,mark\n1,90\n", "--marks-version=intraday");
+
+        assertThat(cluster.loadCsv("marks", "instrument_id,mark\n1,101\n", "--marks-version=close_20260302_c")
+                        .assertExitStatus(2)
+                        .err())
+                .contains("--as-of");
+        assertThat(getFirmFigure("profit")).isEqualTo("-1000");
+    }
+
+    @Test
+    @Tag("known-issue")
+    void oldCloseWithoutAnyDateReplacesNoLaterMarks() {
+        endFirstDate();
+        loadCsv("marks", "instrument_id,mark\n1,90\n", "--marks-version=intraday");
+        cluster.loadCsv("marks", "instrument_id,mark\n1,101\n", "--marks-version=corrected");
+
+        String profit = getFirmFigure("profit");
+        assertThatThrownBy(() -> assertThat(profit).isEqualTo("-1000"))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("\"100\"");
     }
 
     @Test
@@ -218,6 +262,32 @@ class ValuationTest {
                         .get("error")
                         .asString())
                 .contains("OLI");
+    }
+
+    @Test
+    void symbolStaysRetiredAfterManyEndsOfDay() {
+        loadCsv("instruments", "instrument_id,symbol,multiplier\n2,OIL,1\n");
+        loadCsv("expiries", "trade_date,booking_id,instrument_id,settlement_price,reason\n2026-03-02,E2,2,1,expiry\n");
+        runEndOfDay("2026-03-03", "--confirm").assertExitStatus(0);
+        try (RuthvenClient client = RuthvenClient.connect(cluster.getCluster().getConfigFile())) {
+            for (int day = 4; day < 16; day++) {
+                assertThat(client.submit(new PinEndOfDay(
+                                        LocalDate.of(2026, 3, day),
+                                        "eod-" + day,
+                                        "",
+                                        CreateCut.FORMAT_VERSION,
+                                        false,
+                                        true))
+                                .join()
+                                .isSuccess())
+                        .isTrue();
+            }
+        }
+
+        loadCsv("marks", "symbol,mark\nACME,100\nOIL,1\n", "--marks-version=close");
+        assertThat(getFirmFigure(
+                        "profit", "--model=" + cluster.writeCsv("model", "symbol,price_change\nOIL,absolute\n")))
+                .isEqualTo("0");
     }
 
     @Test

@@ -6,6 +6,7 @@ import io.ruthven.protocol.cut.Cut;
 import io.ruthven.risk.report.RiskFigures.Contributor;
 import io.ruthven.risk.report.RiskReport.AccountRisk;
 import io.ruthven.risk.report.RiskReport.DeskRisk;
+import io.ruthven.risk.scenario.CutDates;
 import io.ruthven.risk.scenario.MarketData;
 import io.ruthven.risk.scenario.RetiredInstruments;
 import io.ruthven.risk.scenario.ScenarioSet;
@@ -54,9 +55,12 @@ public final class RiskCalculator {
                 marketData,
                 portfolio.instruments,
                 index -> portfolio.hasOpenPosition[index],
+                instrument -> valuation.hasMark(instrument)
+                        ? valuation.getMark(instrument).doubleValue()
+                        : Double.NaN,
                 splits,
                 retired,
-                MarketData.findLastPriceDate(cut));
+                CutDates.of(cut));
         currencies = new CurrencyScenarios(portfolio, valuation, scenarios, settings.constantRateCurrencies(), missing);
         matrix = new ScenarioMatrix(portfolio, valuation, scenarios, currencies, missing);
         scenarioCount = scenarios.getDates().size();

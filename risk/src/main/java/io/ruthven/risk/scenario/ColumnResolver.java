@@ -34,7 +34,8 @@ final class ColumnResolver {
     private final Set<String> symbolsIgnoringCase = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
     /** The splits of the retired instruments whose column is not known. */
-    private final List<SplitHistory.Entry> unattributedSplits = new ArrayList<>();
+    private final SplitHistory unattributedSplits =
+            new SplitHistory(true, new ArrayList<>(), Set.of(), new HashMap<>());
 
     private final List<String> retiredOverrides = new ArrayList<>();
 
@@ -101,7 +102,7 @@ final class ColumnResolver {
                     profitsColumn.getAsInt(),
                     model,
                     splitsByInstrumentId.getOrDefault(instrument.id(), defaultSplits),
-                    List.of());
+                    SplitHistory.EMPTY);
         }
         int column = findColumn(marketData.prices, columnName)
                 .orElseThrow(() -> marketData.prices.createError("no column " + columnName));
@@ -111,7 +112,7 @@ final class ColumnResolver {
                 model,
                 findSplits(instrument, column),
                 model.proxy().isEmpty() || symbolsIgnoringCase.contains(model.proxy())
-                        ? List.of()
+                        ? SplitHistory.EMPTY
                         : unattributedSplits);
     }
 
@@ -130,8 +131,10 @@ final class ColumnResolver {
     private void attributeRetiredSplits(int instrumentId, String symbol) {
         SplitHistory history = splitsByInstrumentId.getOrDefault(instrumentId, SplitHistory.EMPTY);
         String freeSymbol = instrumentsBySymbol.containsKey(symbol) ? "" : symbol;
-        if (!attributeSplits(history, freeSymbol, findModel(instrumentId, freeSymbol))) {
-            unattributedSplits.addAll(history.entries());
+        InstrumentModel model = findModel(instrumentId, freeSymbol);
+        if (!attributeSplits(history, freeSymbol, model) && model.proxy().isEmpty()) {
+            unattributedSplits.entries().addAll(history.entries());
+            unattributedSplits.retiredSymbols().put(instrumentId, symbol);
         }
     }
 

@@ -32,6 +32,8 @@ final class DateTable {
     private final NavigableSet<LocalDate> retainedDates = new TreeSet<>();
     private final Map<LocalDate, Row> rows = new HashMap<>();
 
+    private LocalDate lastFileDate = LocalDate.MIN;
+
     /** Reads {@code file}, in any order of dates, and keeps the latest {@code maxDateCount} that pass the filter. */
     DateTable(FileSnapshot snapshot, CsvOptions options, Predicate<LocalDate> dateFilter, int maxDateCount) {
         this.file = snapshot.getPath();
@@ -57,6 +59,7 @@ final class DateTable {
                 if (earlierLineNumber != null) {
                     throw dateField.createError("line " + earlierLineNumber + " has the same date");
                 }
+                lastFileDate = date.isAfter(lastFileDate) ? date : lastFileDate;
                 if (dateFilter.test(date)) {
                     retainedDates.add(date);
                     rows.put(date, readRow(input, fields));
@@ -71,6 +74,11 @@ final class DateTable {
     /** Returns the dates in ascending order. */
     List<LocalDate> getDates() {
         return List.copyOf(retainedDates);
+    }
+
+    /** Also counts the rows that were not kept. */
+    boolean hasRowAfter(LocalDate date) {
+        return lastFileDate.isAfter(date);
     }
 
     /** Returns the names of the columns that hold a number, unlike a column of remarks. */
@@ -100,6 +108,12 @@ final class DateTable {
         Row row = rows.get(date);
         return row != null
                 && (!Double.isNaN(row.values()[columnIndex]) || row.errors().containsKey(columnIndex));
+    }
+
+    /** Returns NaN if the cell is missing, empty or invalid. */
+    double findValue(int columnIndex, LocalDate date) {
+        Row row = rows.get(date);
+        return row == null ? Double.NaN : row.values()[columnIndex];
     }
 
     double[] getValues(int columnIndex, List<LocalDate> dates) {

@@ -1,7 +1,5 @@
 package io.ruthven.risk.scenario;
 
-import io.ruthven.protocol.command.SourceStatistics;
-import io.ruthven.protocol.cut.Cut;
 import io.ruthven.risk.scenario.InstrumentScenarios.Method;
 import io.ruthven.risk.scenario.InstrumentScenarios.Series;
 import java.io.IOException;
@@ -12,13 +10,9 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The contents of the {@link MarketDataFiles}, which any number of reports may share. Thread-safe. */
@@ -28,20 +22,13 @@ public final class MarketData {
 
     private static final int SPARE_ROW_COUNT = 30;
 
-    /** A weekend with a holiday on each side. */
-    private static final int MAX_DAYS_BETWEEN_TRADE_DATES = 5;
-
     /**
      * Identifies a series of changes for given scenario dates.
      *
      * @param possibleSplits those of retired instruments whose column is unknown, and may be this one
      */
     record SeriesKey(
-            Method method,
-            int columnIndex,
-            InstrumentModel model,
-            SplitHistory splits,
-            List<SplitHistory.Entry> possibleSplits) {}
+            Method method, int columnIndex, InstrumentModel model, SplitHistory splits, SplitHistory possibleSplits) {}
 
     final MarketDataFiles files;
     final DateTable prices;
@@ -78,29 +65,6 @@ public final class MarketData {
                         "scenario_profits",
                         profitsFile,
                         file -> new DateTable(file, files.options(), dates::contains, maxDateCount));
-    }
-
-    /** Returns the last date whose prices a report on {@code cut} may use. A later price may follow a split that it lacks. */
-    public static LocalDate findLastPriceDate(Cut cut) {
-        return findLastPriceDate(
-                LocalDate.ofEpochDay(
-                        TimeUnit.MICROSECONDS.toDays(cut.getHeader().timestampMicros())),
-                cut.decodeSources().stream()
-                        .map(SourceStatistics::tradeDate)
-                        .collect(Collectors.toCollection(TreeSet::new)));
-    }
-
-    /** The UTC date of a cut has no close yet if its latest trade date is the previous one, as in an American evening. */
-    static LocalDate findLastPriceDate(LocalDate cutDate, NavigableSet<LocalDate> openDates) {
-        if (openDates.isEmpty()) {
-            return cutDate;
-        }
-        if (openDates.first().isAfter(cutDate)) {
-            return openDates.first();
-        }
-        boolean precedesTrading = openDates.last().isBefore(cutDate)
-                && !openDates.last().isBefore(cutDate.minusDays(MAX_DAYS_BETWEEN_TRADE_DATES));
-        return precedesTrading ? cutDate.minusDays(1) : cutDate;
     }
 
     /** Returns the SHA-256 of each file of {@link MarketDataFiles#listFiles}. */

@@ -1,6 +1,9 @@
 package io.ruthven.risk.scenario;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -27,6 +30,15 @@ final class PriceSteps {
         return IntStream.range(0, ends.length)
                 .mapToDouble(s -> ends[s] - starts[s])
                 .toArray();
+    }
+
+    double computeMaxDifference() {
+        return Arrays.stream(computeDifferences()).map(Math::abs).max().orElse(0);
+    }
+
+    /** Returns the distance of {@code price} from the nearer of the last scenario's two prices. */
+    double computeDistanceToLastStep(double price) {
+        return Math.min(Math.abs(price - starts[ends.length - 1]), Math.abs(price - ends[ends.length - 1]));
     }
 
     double[] computeReturns() {
@@ -66,18 +78,29 @@ final class PriceSteps {
         }
     }
 
-    /** Converts, if the model says so, the {@code splits} of unknown columns that these prices show as a jump. */
-    void convertPossibleSplits(List<SplitHistory.Entry> splits, InstrumentModel model) {
-        for (SplitHistory.Entry split : splits) {
-            if (findStep(split) >= 0 && !inferAdjusted(split, splits).orElse(true)) {
+    /**
+     * Converts, if the model says so, the {@code splits} of unknown columns that these prices show as a jump. One that is
+     * too small to show is ruled out only by a retired symbol that is known and no part of the proxy's name.
+     */
+    void convertPossibleSplits(SplitHistory splits, InstrumentModel model) {
+        for (SplitHistory.Entry split : splits.entries()) {
+            if (findStep(split) < 0 || Objects.equals(model.splitAdjusted(), true)) {
+                continue;
+            }
+            Optional<Boolean> isAdjusted = inferAdjusted(split, splits.entries());
+            String symbol = splits.retiredSymbols().getOrDefault(split.instrumentId(), "");
+            String problem = "the proxy " + model.proxy() + " may have " + split.describeSplit()
+                    + " of the retired instrument " + split.instrumentId();
+            if (isAdjusted.isEmpty()
+                    && model.proxy().toUpperCase(Locale.ROOT).contains(symbol.toUpperCase(Locale.ROOT))) {
+                throw prices.createError(problem
+                        + "; add a row with that instrument_id to --model, whose proxy is the name of its column");
+            }
+            if (!isAdjusted.orElse(true)) {
                 if (model.splitAdjusted() == null) {
-                    throw prices.createError("the proxy " + model.proxy() + " may have " + split.describeSplit()
-                            + " of the retired instrument " + split.instrumentId()
-                            + "; state split_adjusted in --model");
+                    throw prices.createError(problem + "; state split_adjusted in --model");
                 }
-                if (!model.splitAdjusted()) {
-                    convertSplit(split);
-                }
+                convertSplit(split);
             }
         }
     }

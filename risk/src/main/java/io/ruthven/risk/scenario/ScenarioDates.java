@@ -28,6 +28,10 @@ record ScenarioDates(List<LocalDate> startDates, List<LocalDate> endDates) {
                 .toList();
     }
 
+    LocalDate getLastDate() {
+        return endDates.get(endDates.size() - 1);
+    }
+
     int getScenarioCount() {
         return endDates.size();
     }

@@ -10,36 +10,64 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The scenarios of one cut: one per day on which an instrument that it holds has a price. Thread-safe. */
 public final class ScenarioSet {
+    /** A mark that is further than this fraction from a column's prices is not a price of that column. */
+    private static final double MAX_RELATED_MARK_DISTANCE = 0.2;
+
+    /** The relative difference between two vendors' closes, which is below that of a stock dividend. */
+    private static final double CLOSE_TOLERANCE = 0.002;
+
     private final MarketData marketData;
     private final ColumnResolver resolver;
+    private final CutDates cutDates;
+    private final boolean areLaterSplitsKnown;
     private final ScenarioDates dates;
     private final Map<SeriesKey, Series> seriesCache;
 
-    /** Throws {@link MissingDataException} if an override names none of {@code instruments}. */
+    /** An open position that has a price column. */
+    private record Holding(SeriesKey key, double mark) {}
+
+    /**
+     * Throws {@link MissingDataException} if an override names none of {@code instruments}.
+     *
+     * @param marks returns NaN for an instrument without a mark
+     */
     public ScenarioSet(
             MarketData marketData,
             List<Instrument> instruments,
             IntPredicate isHeldByIndex,
+            ToDoubleFunction<Instrument> marks,
             SplitHistory splits,
             RetiredInstruments retired,
-            LocalDate lastDate) {
+            CutDates cutDates) {
         this.marketData = marketData;
+        this.cutDates = cutDates;
+        areLaterSplitsKnown = splits.coversLaterPrices();
         resolver = new ColumnResolver(marketData, instruments, splits, retired);
-        dates = marketData.selectDates(
-                IntStream.range(0, instruments.size())
-                        .parallel()
-                        .filter(isHeldByIndex)
-                        .map(index -> findPriceColumn(instruments.get(index)))
-                        .filter(column -> column >= 0)
-                        .toArray(),
-                lastDate);
+        List<Holding> holdings = IntStream.range(0, instruments.size())
+                .parallel()
+                .filter(isHeldByIndex)
+                .mapToObj(instruments::get)
+                .flatMap(instrument ->
+                        findPriceSeries(instrument)
+                                .map(key -> new Holding(key, marks.applyAsDouble(instrument)))
+                                .stream())
+                .toList();
+        int[] heldColumns = holdings.stream()
+                .mapToInt(holding -> holding.key().columnIndex())
+                .toArray();
+        ScenarioDates candidates = marketData.selectDates(heldColumns, cutDates.findLastPriceDate());
+        dates = !candidates.getLastDate().isBefore(cutDates.utcDate()) && precedesLastClose(holdings, candidates)
+                ? marketData.selectDates(heldColumns, candidates.getLastDate().minusDays(1))
+                : candidates;
         seriesCache = marketData.getSeriesCache(dates);
     }
 
@@ -60,16 +88,19 @@ public final class ScenarioSet {
             throw new MissingDataException(
                     "mark " + mark.toPlainString() + " is negative and needs price_change absolute in --model");
         }
+        Series series = seriesCache.computeIfAbsent(key, this::computeSeries);
+        if (key.method() == Method.ABSOLUTE
+                && !areLaterSplitsKnown
+                && !Objects.equals(key.model().splitAdjusted(), false)) {
+            requireCutUnits(key, mark);
+        }
         BigDecimal factor = switch (key.method()) {
             case RELATIVE -> instrument.multiplier().multiply(mark);
             case ABSOLUTE -> instrument.multiplier();
             case SUPPLIED -> BigDecimal.ONE;
         };
         return new InstrumentScenarios(
-                key.method(),
-                key.method() == Method.SUPPLIED ? "" : key.model().proxy(),
-                factor.doubleValue(),
-                seriesCache.computeIfAbsent(key, this::computeSeries));
+                key.method(), key.method() == Method.SUPPLIED ? "" : key.model().proxy(), factor.doubleValue(), series);
     }
 
     /**
@@ -89,13 +120,54 @@ public final class ScenarioSet {
         return new Series(ExchangeRateHistory.computeReturns(marketData.prices, dates, from, to));
     }
 
-    /** Returns -1 if there is none; {@link #getScenarios} then states the cause. */
-    private int findPriceColumn(Instrument instrument) {
+    /** If there is none, {@link #getScenarios} states the cause. */
+    private Optional<SeriesKey> findPriceSeries(Instrument instrument) {
         try {
-            SeriesKey key = resolver.resolveSeries(instrument);
-            return key.method() == Method.SUPPLIED ? -1 : key.columnIndex();
+            return Optional.of(resolver.resolveSeries(instrument)).filter(key -> key.method() != Method.SUPPLIED);
         } catch (MissingDataException e) {
-            return -1;
+            return Optional.empty();
+        }
+    }
+
+    /** Returns whether the marks are closer to the start of the last scenario than to its end, as in a night session. */
+    private boolean precedesLastClose(List<Holding> holdings, ScenarioDates candidates) {
+        LocalDate previousDate = candidates.startDates().get(candidates.getScenarioCount() - 1);
+        double excessDistance = 0;
+        for (Holding holding : holdings) {
+            double previousDistance = computeMarkDistance(holding, previousDate);
+            double lastDistance = computeMarkDistance(holding, candidates.getLastDate());
+            if (Math.min(previousDistance, lastDistance) < MAX_RELATED_MARK_DISTANCE
+                    && holding.key().splits().entries().stream()
+                            .noneMatch(split -> split.exDate().isAfter(previousDate))) {
+                excessDistance += lastDistance - previousDistance;
+            }
+        }
+        return excessDistance > 0;
+    }
+
+    private double computeMarkDistance(Holding holding, LocalDate date) {
+        return Math.abs(marketData.prices.findValue(holding.key().columnIndex(), date) / holding.mark() - 1);
+    }
+
+    /**
+     * A price file that is newer than the cut may be adjusted for a split that the cut lacks, which scales its differences.
+     * Only the mark can exclude that: it must be one of the last two closes or, if the file ends on the cut's date, within a daily move of them.
+     */
+    private void requireCutUnits(SeriesKey key, BigDecimal mark) {
+        boolean hasLaterRows = marketData.prices.hasRowAfter(cutDates.findCurrentDate());
+        LocalDate lastTradeDate =
+                Objects.requireNonNullElse(cutDates.openDates().floor(cutDates.utcDate()), cutDates.utcDate());
+        if (!hasLaterRows
+                && !(key.model().proxy().isEmpty() && marketData.prices.hasRowAfter(lastTradeDate.minusDays(1)))) {
+            return;
+        }
+        PriceSteps steps = readSteps(key);
+        double convertedMark = mark.doubleValue() / computeLaterRatio(key);
+        if (steps.computeDistanceToLastStep(convertedMark)
+                > CLOSE_TOLERANCE * Math.abs(convertedMark) + (hasLaterRows ? 0 : steps.computeMaxDifference())) {
+            throw marketData.prices.createError(
+                    "the price of " + dates.getLastDate() + " differs from the mark " + mark.toPlainString()
+                            + ", so the history may be adjusted for a split after the cut; state split_adjusted no in --model, or list all splits in --splits, the later ones with cut_status later");
         }
     }
 
@@ -107,22 +179,32 @@ public final class ScenarioSet {
         if (key.method() == Method.SUPPLIED) {
             return readSuppliedProfits(Objects.requireNonNull(marketData.scenarioProfits), key);
         }
-        PriceSteps steps = new PriceSteps(marketData.prices, key.columnIndex(), dates);
-        steps.convertUnits(key.splits().entries(), key.model());
-        steps.convertPossibleSplits(key.possibleSplits(), key.model());
+        PriceSteps steps = readSteps(key);
         return key.method() == Method.ABSOLUTE
                 ? convertToCutUnits(steps.computeDifferences(), key)
                 : new Series(steps.computeReturns());
     }
 
+    private PriceSteps readSteps(SeriesKey key) {
+        PriceSteps steps = new PriceSteps(marketData.prices, key.columnIndex(), dates);
+        steps.convertUnits(key.splits().entries(), key.model());
+        steps.convertPossibleSplits(key.possibleSplits(), key.model());
+        return steps;
+    }
+
     /** Converts amounts per unit after every split to amounts per unit of the cut's quantities. */
     private static Series convertToCutUnits(double[] values, SeriesKey key) {
-        for (SplitHistory.Entry split : key.splits().entries()) {
-            if (!split.isApplied()) {
-                Arrays.setAll(values, s -> values[s] * split.getRatio());
-            }
-        }
+        double ratio = computeLaterRatio(key);
+        Arrays.setAll(values, s -> values[s] * ratio);
         return new Series(values);
+    }
+
+    /** Returns the combined ratio of the listed splits that the cut's quantities lack. */
+    private static double computeLaterRatio(SeriesKey key) {
+        return key.splits().entries().stream()
+                .filter(split -> !split.isApplied())
+                .mapToDouble(SplitHistory.Entry::getRatio)
+                .reduce(1, (product, ratio) -> product * ratio);
     }
 
     /** A pricer values the unit of the day on which it runs, which is unknown if a split follows the last scenario. */

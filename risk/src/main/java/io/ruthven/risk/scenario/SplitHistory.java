@@ -34,9 +34,14 @@ import java.util.stream.Collectors;
  * @param isKnown false if the cut came without that file, so that any instrument may have been split
  * @param unlistedIds the instruments that may have a split of state machine version 1 that {@code entries} lacks
  * @param retiredSymbols by ID, the instruments of {@code entries} that are retired; a symbol that is not known is empty
+ * @param coversLaterPrices whether {@code entries} also has every split between the cut and the last row of the prices
  */
 public record SplitHistory(
-        boolean isKnown, List<Entry> entries, Set<Integer> unlistedIds, Map<Integer, String> retiredSymbols) {
+        boolean isKnown,
+        List<Entry> entries,
+        Set<Integer> unlistedIds,
+        Map<Integer, String> retiredSymbols,
+        boolean coversLaterPrices) {
     public static final SplitHistory UNKNOWN = new SplitHistory(false, List.of());
     public static final SplitHistory EMPTY = new SplitHistory(true, List.of());
 
@@ -70,6 +75,16 @@ public record SplitHistory(
         this(isKnown, entries, Set.of(), Map.of());
     }
 
+    public SplitHistory(
+            boolean isKnown, List<Entry> entries, Set<Integer> unlistedIds, Map<Integer, String> retiredSymbols) {
+        this(isKnown, entries, unlistedIds, retiredSymbols, false);
+    }
+
+    /** Returns this history with the statement that it lacks no split after the cut. */
+    public SplitHistory withLaterPricesCovered() {
+        return new SplitHistory(isKnown, entries, unlistedIds, retiredSymbols, true);
+    }
+
     /** Returns this history for the positions of {@code tradeDate}, which no later split has changed. */
     public SplitHistory forTradeDate(LocalDate tradeDate) {
         return new SplitHistory(
@@ -83,7 +98,8 @@ public record SplitHistory(
                                 !entry.exDate.isAfter(tradeDate)))
                         .toList(),
                 unlistedIds,
-                retiredSymbols);
+                retiredSymbols,
+                coversLaterPrices);
     }
 
     /** Returns this history for {@code cut}. A cut with a split has a booking of its ex-date or later, or no open date. */

@@ -98,15 +98,69 @@ class PriceHistoryTest {
     }
 
     @Test
-    @Tag("known-issue")
     void differencesThatAreAdjustedForASplitAfterTheCutKeepTheCutsUnits() throws IOException {
+        String prices = "date,A\n2024-01-03,51\n2024-01-04,50\n2024-01-05,50\n";
+        String laterRow = "2024-01-08,50\n";
+        String model = "symbol,price_change,split_adjusted\nA,absolute,";
+        for (String history : List.of(prices, prices + laterRow, prices.replace(",50", ",99") + laterRow)) {
+            assertIncomplete(history, model, "a split after the cut");
+            assertIncomplete(history, model + "yes", "a split after the cut");
+        }
+        assertScenarios(prices + laterRow, model + "no", -1, 0);
+        assertScenarios("date,A\n2024-01-03,102\n2024-01-04,100\n2024-01-05,100\n" + laterRow, model, -2, 0);
+
+        splits = new SplitHistory(true, List.of(new SplitHistory.Entry(1, LocalDate.of(2024, 1, 8), 2, 1, false)))
+                .withLaterPricesCovered();
+        assertScenarios(prices + laterRow, model + "yes", -2, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {50, 99})
+    void cutWithANightSessionUsesNoPriceOfThatSessionsDate(int close) throws IOException {
+        assertScenarios("date,A\n2024-01-02,125\n2024-01-03,100\n2024-01-04,100\n2024-01-05," + close, null, -20, 0);
+    }
+
+    @Test
+    @Tag("known-issue")
+    void historyThatEndsBeforeTheCutKeepsTheCutsUnits() throws IOException {
         RiskReport report = computeReport(
-                "date,A\n2024-01-03,51\n2024-01-04,50\n2024-01-05,50\n2024-01-08,50\n",
-                "symbol,price_change\nA,absolute\n");
+                "date,A\n2024-01-02,51\n2024-01-03,50\n2024-01-04,50\n", "symbol,price_change\nA,absolute\n");
         double profit = report.firm().scenarioProfits()[0];
         assertThatThrownBy(() -> assertThat(profit).isEqualTo(-2))
                 .isInstanceOf(AssertionError.class)
                 .hasMessageContaining("-1.0");
+    }
+
+    @Test
+    void cutAtTheCloseUsesThatClose() throws IOException {
+        assertScenarios("date,A\n2024-01-02,125\n2024-01-03,125\n2024-01-04,125\n2024-01-05,100.1\n", null, 0, -19.92);
+    }
+
+    @Test
+    void smallSplitOfARetiredInstrumentNeedsItsColumn() throws IOException {
+        List<SplitHistory.Entry> entries = List.of(new SplitHistory.Entry(99, EX_DATE, 21, 20));
+        String prices = "date,OLD.N\n2024-01-01,125\n2024-01-02,105\n2024-01-03,100\n";
+        String model = "instrument_id,proxy,split_adjusted\n1,OLD.N,no\n";
+        for (String symbol : List.of("", "OLD")) {
+            splits = new SplitHistory(true, entries, Set.of(), Map.of(99, symbol));
+            assertIncomplete(prices, model, "retired instrument 99");
+            assertScenarios(prices, model + "99,OLD.N,\n", -16, 0);
+            assertScenarios(prices, model + "99,OLD.L,\n", -16, -100.0 / 21);
+        }
+        splits = new SplitHistory(true, entries, Set.of(), Map.of(99, "OTHER"));
+        assertScenarios(prices, model, -16, -100.0 / 21);
+    }
+
+    @Test
+    void weekendPricesOfOneHoldingGiveTheOthersNoWrongFigure() throws IOException {
+        book.addRow(book.addAccount("crypto"), book.addStock("COIN", "10"), "1", "0");
+        RiskReport report = assertIncomplete(
+                "date,A,COIN\n2023-12-28,100,10\n2023-12-29,98,10\n2023-12-30,,9\n2024-01-02,98,9\n",
+                "no value for 2023-12-30");
+        assertThat(report.desks())
+                .filteredOn(desk -> desk.figures() != null)
+                .singleElement()
+                .satisfies(desk -> assertThat(desk.figures().valueAtRisk()).isCloseTo(1, within(1e-9)));
     }
 
     @Test
@@ -251,7 +305,11 @@ class PriceHistoryTest {
     }
 
     private RiskReport assertIncomplete(String prices, String expectedReason) throws IOException {
-        RiskReport report = computeReport(prices, null);
+        return assertIncomplete(prices, null, expectedReason);
+    }
+
+    private RiskReport assertIncomplete(String prices, String model, String expectedReason) throws IOException {
+        RiskReport report = computeReport(prices, model);
         assertThat(report.firm()).isNull();
         assertThat(MissingInput.summarizeInputs(report.missingInputs())).contains(expectedReason);
         return report;

@@ -1,12 +1,10 @@
 package io.ruthven.risk.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.LocalDate;
 import java.util.List;
 import java.util.TreeSet;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class MarketDataTest {
@@ -19,16 +17,7 @@ class MarketDataTest {
         assertThat(findLastPriceDate(MONDAY, MONDAY.minusDays(3), MONDAY)).isEqualTo(MONDAY);
     }
 
-    @Test
-    @Tag("known-issue")
-    void cutWithANightSessionUsesNoPriceOfThatSessionsDate() {
-        LocalDate lastDate = findLastPriceDate(MONDAY.plusDays(1), MONDAY, MONDAY.plusDays(1));
-        assertThatThrownBy(() -> assertThat(lastDate).isEqualTo(MONDAY))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("2026-03-03");
-    }
-
     private static LocalDate findLastPriceDate(LocalDate cutDate, LocalDate... openDates) {
-        return MarketData.findLastPriceDate(cutDate, new TreeSet<>(List.of(openDates)));
+        return new CutDates(cutDate, new TreeSet<>(List.of(openDates))).findLastPriceDate();
     }
 }

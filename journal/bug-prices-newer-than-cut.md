@@ -1,0 +1,30 @@
+# Prices from after a cut gave wrong risk figures
+
+**Found by** model testers of the fixes in `bug-risk-figures-with-status-ok.md`, and the model that wrote them. Related shared cases:
+`risk-desk/later-split-in-prices-of-old-cut` and `risk-desk/retired-proxy-loses-splits`. The tests are in `PriceHistoryTest`.
+
+| Symptom, with the status `ok` | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| Absolute changes were half their size on an old cut | The vendor had adjusted the history for a split that the cut's list lacks | The cut's mark has its units, so it must match the history's last closes. Otherwise the report is `incomplete`, and names `split_adjusted` and `--splits` | `differencesThatAreAdjustedForASplitAfterTheCutKeepTheCutsUnits` |
+| A night session's cut took that day's split as a return | Neither the log time nor the open dates tell whether the day had closed | The marks do: the row is dropped if they are closer to the previous one, summed over the holdings | `cutWithANightSessionUsesNoPriceOfThatSessionsDate` |
+| A 5% stock dividend of a proxy retired under version 2 was a loss | A split too small to show counted as another column's | `incomplete`, until one row of `--model` names the retired instrument's column | `smallSplitOfARetiredInstrumentNeedsItsColumn` |
+
+The night session's expected failure in `MarketDataTest` asked the dates alone for the answer, which would also drop the close of an
+ordinary evening. Its replacement checks the figures of a report, beside `cutAtTheCloseUsesThatClose`.
+
+**Rejected by reasoning.** Asking the cluster for later splits: a price file that was saved before such a split would then be scaled
+wrongly. Dropping the row if any one mark is closer to the previous close: two vendors' closes differ, so a large book would always drop it.
+Doubting every proxy after every small split of a retired instrument: a routine retirement would stop the reports.
+
+**Limit.** A history that is adjusted for a later split, but cut off at the cut's date or earlier, can look like a real price move.
+It is refused only if it reaches the cut's trade date and the mark is further away than any daily change.
+`historyThatEndsBeforeTheCutKeepsTheCutsUnits` is the expected failure.
+
+**Cost.** An old intraday cut with absolute changes and a current price file needs one more statement.
+
+## The leads of the risk desk's tester
+
+Four are fixed, with tests, in `bug-risk-figures-with-status-ok.md` (a rewritten price file, cached openings, one of two splits) and
+`bug-routine-events-stop-risk-reports.md` (`--keep`). The fifth gives no wrong figure: with weekend prices of one holding, its account is
+right, the others are null and the report is `incomplete` (`weekendPricesOfOneHoldingGiveTheOthersNoWrongFigure`). The sixth, the letter
+case of `positions --desk`, is a refusal.
