@@ -15,15 +15,20 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.history.HistoryFilter;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
 
 /**
@@ -68,7 +73,14 @@ public final class EndOfDayJob {
                 if (closing != null) {
                     retireRows(manifest, summary.firstOpenDate());
                 }
-                describeOpenItems(manifest, summary, endOfDay);
+                describeOpenItems(
+                        manifest,
+                        countLateFills(
+                                manifest,
+                                summary,
+                                closing == null
+                                        ? summary.position()
+                                        : closing.result().position()));
             }
             manifest.setUnfinishedSources(guard.getUnfinishedSources());
             extract.writeManifest(manifest);
@@ -156,11 +168,39 @@ public final class EndOfDayJob {
         }
     }
 
-    private void describeOpenItems(Manifest manifest, LedgerSummary summary, EndOfDay endOfDay) {
-        long lateCount = OpenDate.countFills(summary.sources(), tradeDate) - endOfDay.fillCount();
+    /** Counts the bookings up to the trade date that follow the cut. A closed date has no totals, so its history is read. */
+    private long countLateFills(Manifest manifest, LedgerSummary summary, long closingPosition) {
+        Map<LocalDate, Long> cutCounts = manifest.getOpenDateFillCounts();
+        NavigableSet<LocalDate> closedDates = new TreeSet<>(cutCounts.keySet());
+        closedDates.addAll(manifest.getClosedDates());
+        LongAdder lateCount = new LongAdder();
+        for (OpenDate date : OpenDate.groupSources(summary.sources(), day -> !day.isAfter(tradeDate))) {
+            lateCount.add(date.getFillCount() - cutCounts.getOrDefault(date.tradeDate(), 0L));
+            closedDates.remove(date.tradeDate());
+        }
+        try {
+            for (LocalDate date : closedDates.headSet(tradeDate)) {
+                context.openHistory()
+                        .scanRange(
+                                manifest.getPosition() + 1,
+                                closingPosition,
+                                HistoryFilter.ofDate(date),
+                                entries -> entries.stream()
+                                        .filter(entry -> !entry.continuation())
+                                        .count(),
+                                lateCount::add);
+            }
+        } catch (CompletionException e) {
+            JobContext.requireErrorCode(e, ErrorCode.NOT_FOUND);
+        }
+        // An earlier run has counted the bookings whose history is deleted by now.
+        return Math.max(lateCount.sum(), manifest.getLateFillCount());
+    }
+
+    private void describeOpenItems(Manifest manifest, long lateCount) {
         if (lateCount > 0) {
             context.onWarning()
-                    .accept("fills for " + tradeDate + " after its pinned cut: " + lateCount
+                    .accept("fills for " + tradeDate + " or earlier dates after its pinned cut: " + lateCount
                             + "; --restate pins a revision that includes them");
         }
         List<PendingAmendment> pending = context.awaiter()

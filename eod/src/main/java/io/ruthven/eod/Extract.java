@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * {@code incomplete.json} until all are written, then {@code manifest.json}. Files of another cut are never replaced.
  */
 public final class Extract {
-    private static final String MANIFEST_NAME = "manifest.json";
+    static final String MANIFEST_NAME = "manifest.json";
     private static final String INCOMPLETE_MANIFEST_NAME = "incomplete.json";
     private static final String LATER_CHANGES_NAME = "later-dated-changes.csv";
     private static final String CUT_STEM = "positions";
@@ -190,7 +190,7 @@ public final class Extract {
     }
 
     /** A restored cluster has a new ID, and keeps the cuts of its backup. */
-    private static boolean belongsToCluster(Manifest manifest, JobContext context) {
+    static boolean belongsToCluster(Manifest manifest, JobContext context) {
         return manifest.getClusterId().equals(String.valueOf(context.client().getClusterId()))
                 || context.findCut(manifest.getPosition())
                         .filter(cut -> cut.clusterId().toString().equals(manifest.getClusterId()))

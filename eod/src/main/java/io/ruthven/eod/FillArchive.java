@@ -173,7 +173,7 @@ final class FillArchive {
                 "the existing archive " + file + " " + problem + "; move it, or use another output directory");
     }
 
-    private static InputStream openContents(Path archive) throws IOException {
+    static InputStream openContents(Path archive) throws IOException {
         return new GZIPInputStream(Files.newInputStream(archive), BUFFER_BYTES);
     }
 }

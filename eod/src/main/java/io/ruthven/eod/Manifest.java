@@ -112,6 +112,10 @@ public final class Manifest {
         return json.path("cluster_id").asString();
     }
 
+    long getLateFillCount() {
+        return json.path("late_fill_count").asLong(0);
+    }
+
     int getRevision() {
         return json.path("revision").asInt();
     }

@@ -1,11 +1,12 @@
 package io.ruthven.cli.load;
 
-import io.ruthven.eod.DateLocator;
+import io.ruthven.eod.BookingScanner;
 import io.ruthven.eod.JobContext;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.BookedAction;
+import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Correction;
@@ -23,7 +24,6 @@ import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.command.Trade;
 import io.ruthven.protocol.cut.RowKey;
-import io.ruthven.protocol.history.HistoryFilter;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.util.Comparator;
@@ -62,6 +62,8 @@ final class ClosedDateRebooker implements CommandSpool.Visitor {
     private final CommandSubmitter submitter;
     private final String locationPrefix;
     private final LocalDate firstOpenDate;
+
+    /** Empty from state machine version 3 on, which converts a rebooked trade itself. */
     private final Map<Integer, List<BookedAction<Split>>> splitsByInstrumentId;
 
     /** The originals in closed dates that amendments name. One that is not applied has a pending or dismissed amendment. */
@@ -76,34 +78,42 @@ final class ClosedDateRebooker implements CommandSpool.Visitor {
     private final Set<FillId> rebookableIds = new HashSet<>();
 
     /** Reads the history from the first closed date that {@code input} names. */
-    ClosedDateRebooker(JobContext context, CheckedInput input, CommandSubmitter submitter, String locationPrefix)
+    ClosedDateRebooker(
+            BookingScanner scanner,
+            int stateMachineVersion,
+            CheckedInput input,
+            CommandSubmitter submitter,
+            String locationPrefix)
             throws IOException {
         this.submitter = submitter;
         this.locationPrefix = locationPrefix;
+        JobContext context = scanner.context();
         LedgerSummary summary = context.readSummary();
         firstOpenDate = summary.firstOpenDate();
-        splitsByInstrumentId = context.client().listSplits().join().value().stream()
-                .collect(Collectors.groupingBy(split -> split.action().instrumentId()));
+        splitsByInstrumentId = stateMachineVersion >= 3
+                ? Map.of()
+                : context.client().listSplits().join().value().stream()
+                        .collect(Collectors.groupingBy(split -> split.action().instrumentId()));
         context.client()
                 .listPendingAmendments()
                 .join()
                 .value()
                 .forEach(pending -> addAmendedOriginal(pending.amendment()));
 
-        Set<FillId> closedIds = new HashSet<>();
+        Set<FillId> inputIds = new HashSet<>();
         Set<Long> rowKeys = new HashSet<>();
-        forEachCommand(
-                input,
-                trades -> trades.forEach(trade -> {
-                    Stream.of(trade.id(), getUnitsId(trade))
-                            .filter(this::isClosed)
-                            .forEach(closedIds::add);
-                    findExecution(trade).ifPresent(execution -> rowKeys.add(getRowKey(execution)));
-                }));
-        closedIds.stream()
-                .map(FillId::tradeDate)
-                .min(Comparator.naturalOrder())
-                .ifPresent(firstDate -> scanHistory(context, closedIds, rowKeys, firstDate, summary.position()));
+        forEachCommand(input, trades -> {
+            List<FillId> ids = trades.stream()
+                    .flatMap(trade -> Stream.of(trade.id(), getUnitsId(trade)))
+                    .toList();
+            if (ids.stream().anyMatch(this::isClosed)) {
+                inputIds.addAll(ids);
+                trades.forEach(trade -> findExecution(trade).ifPresent(execution -> rowKeys.add(getRowKey(execution))));
+            }
+        });
+        if (!inputIds.isEmpty()) {
+            scanHistory(scanner, summary, inputIds, rowKeys);
+        }
         forEachCommand(input, trades -> {
             if (findObstacle(trades).isEmpty()) {
                 trades.stream().map(Trade::id).filter(this::isClosed).forEach(rebookableIds::add);
@@ -155,34 +165,30 @@ final class ClosedDateRebooker implements CommandSpool.Visitor {
         });
     }
 
-    /** Records the bookings that concern {@code closedIds} or {@code rowKeys}. */
-    private void scanHistory(
-            JobContext context, Set<FillId> closedIds, Set<Long> rowKeys, LocalDate firstDate, long lastPosition) {
-        Set<Key> keys = closedIds.stream().map(Key::of).collect(Collectors.toSet());
-        Predicate<FillId> isInput = id -> closedIds.contains(id) || keys.contains(Key.ofRebooked(id));
-        Predicate<Command> isRelevant = command -> command instanceof Reversal
-                || (command instanceof OpeningPosition opening && rowKeys.contains(getRowKey(opening)))
-                || (command instanceof Trade trade && (isInput.test(trade.id()) || isInput.test(getUnitsId(trade))));
+    /** Records the bookings that concern {@code inputIds} or {@code rowKeys}. */
+    private void scanHistory(BookingScanner scanner, LedgerSummary summary, Set<FillId> inputIds, Set<Long> rowKeys)
+            throws IOException {
+        Set<Key> keys = inputIds.stream().map(Key::of).collect(Collectors.toSet());
+        Predicate<FillId> isInput = id -> inputIds.contains(id) || keys.contains(Key.ofRebooked(id));
+        Predicate<Booking> isRelevant = booking -> booking instanceof Reversal
+                || (booking instanceof OpeningPosition opening && rowKeys.contains(getRowKey(opening)))
+                || (booking instanceof Trade trade && (isInput.test(trade.id()) || isInput.test(getUnitsId(trade))));
         Set<FillId> reversedIds = new HashSet<>();
-        context.openHistory()
-                .scanRange(
-                        DateLocator.findFirstPosition(context, firstDate),
-                        lastPosition,
-                        HistoryFilter.ofDatesAfter(firstDate.minusDays(1)),
-                        entries -> entries.stream()
-                                .filter(entry -> !entry.continuation() && isRelevant.test(entry.command()))
-                                .toList(),
-                        entries -> entries.forEach(entry -> {
-                            if (entry.command() instanceof Reversal reversal) {
-                                reversedIds.add(reversal.originalId());
-                            } else if (entry.command() instanceof OpeningPosition opening) {
-                                openingIdsByRow
-                                        .computeIfAbsent(getRowKey(opening), key -> new HashSet<>())
-                                        .add(opening.id());
-                            } else {
-                                addAppliedTrade(new AppliedTrade(entry.position(), (Trade) entry.command()), keys);
-                            }
-                        }));
+        LocalDate firstDate = inputIds.stream()
+                .map(FillId::tradeDate)
+                .min(Comparator.naturalOrder())
+                .orElseThrow();
+        scanner.scanBookings(firstDate, summary, isRelevant, (booking, position) -> {
+            if (booking instanceof Reversal reversal) {
+                reversedIds.add(reversal.originalId());
+            } else if (booking instanceof OpeningPosition opening) {
+                openingIdsByRow
+                        .computeIfAbsent(getRowKey(opening), key -> new HashSet<>())
+                        .add(opening.id());
+            } else {
+                addAppliedTrade(new AppliedTrade(position, (Trade) booking), keys);
+            }
+        });
         openingIdsByRow.values().forEach(ids -> ids.removeIf(reversedIds::contains));
     }
 
@@ -209,7 +215,7 @@ final class ClosedDateRebooker implements CommandSpool.Visitor {
         Result result = null;
         int appliedCount = 0;
         for (Trade trade : trades) {
-            AppliedTrade applied = isClosed(trade.id()) ? appliedTrades.get(Key.of(trade.id())) : null;
+            AppliedTrade applied = appliedTrades.get(Key.of(trade.id()));
             if (applied != null) {
                 if (!applied.trade().hasSameContents(trade) && !applied.trade().hasSameContents(renameTrade(trade))) {
                     return Optional.of(Result.ofConflict(applied.position()));
@@ -230,6 +236,12 @@ final class ClosedDateRebooker implements CommandSpool.Visitor {
             if (isClosed(trade.id()) && amendedOriginals.contains(Key.of(trade.id()))) {
                 return Optional.of(
                         "a pending amendment names it, or a dismissed one; unless that is done, book their net effect as an adjustment and dismiss the amendment");
+            }
+            if (trade instanceof Correction
+                    && isClosed(trade.id())
+                    && !Key.of(trade.id()).text().endsWith(trade.id().text())) {
+                return Optional.of(
+                        "its fill_id is too long to keep its rank among the corrections of its fill; book an adjustment");
             }
             FillId unitsId = getUnitsId(trade);
             Optional<Execution> execution = findExecution(trade).filter(unused -> isClosed(unitsId));

@@ -6,8 +6,10 @@ import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvInput;
 import io.ruthven.csv.booking.FieldResolver;
 import io.ruthven.csv.booking.FillParser;
+import io.ruthven.eod.BookingScanner;
 import io.ruthven.eod.JobContext;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,13 @@ final class LoadFillsCommand extends CsvLoadCommand {
             names = "--rebook-closed-dates",
             description = "Book the rows of closed dates that the history lacks under the first open date, once.")
     private boolean rebooksClosedDates;
+
+    @Option(
+            names = "--extracts",
+            paramLabel = "DIR",
+            description =
+                    "For --rebook-closed-dates: holds the output directories of eod, whose archives replace deleted history.")
+    private @Nullable Path extractsDirectory;
 
     private @Nullable RuthvenClient client;
     private int stateMachineVersion;
@@ -55,7 +64,12 @@ final class LoadFillsCommand extends CsvLoadCommand {
         }
         JobContext context = JobContext.of(
                 Objects.requireNonNull(client), unit -> startProgress(unit)::reportCount, this::printMessage);
-        return new ClosedDateRebooker(context, input, submitter, locationPrefix);
+        return new ClosedDateRebooker(
+                new BookingScanner(context, extractsDirectory),
+                context.client().getStatus().join().findStateMachineVersion().orElse(1),
+                input,
+                submitter,
+                locationPrefix);
     }
 
     /** In doubt an amendment keeps its checks: a rejection is visible, and a dropped check is not. */

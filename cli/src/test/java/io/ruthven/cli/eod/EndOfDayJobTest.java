@@ -88,6 +88,11 @@ class EndOfDayJobTest {
 
         assertThat(reasons).containsExactly(Reason.NONE, Reason.NONE);
         assertThat(readArchive("out", 1)).containsExactly("a", "late-0", "late-1");
+        assertThat(directory.resolve("out/manifest.json")).content().contains("\"late_fill_count\":2,");
+        applyCommands(client, createFill(2, "late", 1));
+        assertThat(runJob(2, "out").toMap().get("late_fill_count")).hasToString("3");
+        assertThat(runJob(2, "out", Option.RESTATE).toMap().get("late_fill_count"))
+                .hasToString("0");
     }
 
     @Test

@@ -2,11 +2,15 @@ package io.ruthven.cli.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ruthven.cli.framework.Polling;
 import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.cli.testing.ClusterFixture;
 import io.ruthven.cli.testing.CommandResult;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,7 +31,11 @@ class ClosedDateRebookingTest {
 
     @BeforeEach
     void startCluster() throws IOException {
-        cluster = ClusterFixture.start(directory, LocalClusterSettings.DEFAULT.withReplicaCount(1));
+        startCluster(LocalClusterSettings.DEFAULT);
+    }
+
+    private void startCluster(LocalClusterSettings settings) throws IOException {
+        cluster = ClusterFixture.start(Files.createTempDirectory(directory, "cluster"), settings.withReplicaCount(1));
         cluster.loadCsv("instruments", "instrument_id,symbol,multiplier\n1,ACME,1\n2,OIL,1\n")
                 .assertExitStatus(0);
         cluster.loadCsv("accounts", "account_id,name\n1,alpha\n").assertExitStatus(0);
@@ -64,7 +72,9 @@ class ClosedDateRebookingTest {
     }
 
     @Test
-    void refusesRowsThatWouldHaveAnotherEffect() {
+    void refusesRowsThatWouldHaveAnotherEffect() throws IOException {
+        stopCluster();
+        startCluster(LocalClusterSettings.DEFAULT.withServerSetting("max_state_machine_version", "2"));
         loadFills("2026-03-02,1,early-bust,,,,,cancel,busted,\n").assertExitStatus(0);
         cluster.loadCsv(
                         "splits",
@@ -131,12 +141,97 @@ class ClosedDateRebookingTest {
         assertThat(getQuantity()).isEqualTo("15");
     }
 
+    @Test
+    void splitThatIsBookedBeforeARebookingConvertsTheFill() {
+        cluster.loadCsv(
+                        "splits",
+                        "trade_date,booking_id,instrument_id,numerator,denominator,reason\n2026-03-03,s,1,2,1,ratio\n")
+                .assertExitStatus(0);
+        runEndOfDay("2026-03-04");
+        loadFills("2026-03-02,1,late,1,1,4,10,,,\n", OPTION).assertExitStatus(0);
+
+        assertThat(getQuantity()).isEqualTo("12");
+    }
+
+    @Test
+    void bookedCommandsThatSpanAClosedAndAnOpenDateAreDuplicates() {
+        String rows = HEADER.strip() + ",original_trade_date\n2026-03-03,1,fix,1,2,60,10,correct,sent,,2026-03-02\n"
+                + "2026-03-02,1,leg-1,1,1,1,10,,,g,\n2026-03-03,1,leg-2,1,1,1,10,,,g,\n";
+        cluster.loadCsv("fills", rows).assertExitStatus(0);
+        cluster.loadCsv(
+                        "positions",
+                        "account_id,instrument_id,quantity,cash\n1,2,100,-1000\n",
+                        "--trade-date=2026-03-03")
+                .assertExitStatus(0);
+        runEndOfDay("2026-03-03");
+
+        assertThat(cluster.loadCsv("fills", rows, OPTION)
+                        .assertExitStatus(0)
+                        .getJson()
+                        .get("duplicate")
+                        .asInt())
+                .isEqualTo(3);
+    }
+
+    @Test
+    void refusesACorrectionWhoseIdWouldBeHashed() {
+        runEndOfDay("2026-03-03");
+        String rows = "2026-03-02,1,late,1,1,4,10,,,\n2026-03-02,1," + "x".repeat(64) + ",1,1,8,10,correct,late,\n";
+
+        assertThat(loadFills(rows, OPTION).assertExitStatus(1).err()).contains("too long to keep its rank");
+    }
+
+    @Test
+    void archivesReplaceDeletedHistory() throws IOException {
+        String rows = SENT_ROWS
+                + "2026-03-02,1,wrong,1,1,50,10,,,\n2026-03-02,1,fix,1,2,60,10,correct,wrong,\n2026-03-02,1,bust,,,,,cancel,wrong,\n";
+        loadFills(rows).assertExitStatus(0);
+        cluster.loadCsv("accounts", "account_id,name\n2,beta\n").assertExitStatus(0);
+        cluster.loadCsv(
+                        "positions",
+                        "account_id,instrument_id,quantity,cash\n2,1,100,-1000\n",
+                        "--trade-date=2026-03-03")
+                .assertExitStatus(0);
+        runEndOfDay("2026-03-03");
+        rows += "2026-03-02,1,rebooked,1,1,4,10,,,\n";
+        loadFills(rows, OPTION).assertExitStatus(0);
+        runEndOfDay("2026-03-04");
+        cluster.runJson("history", "delete", "--through-date=2026-03-04");
+        assertThat(Polling.waitUntil(
+                        Duration.ofMinutes(1),
+                        () -> loadFills(SENT_ROWS, OPTION).err().contains("pass --extracts")))
+                .isTrue();
+
+        rows += "2026-03-02,1,missing,1,1,8,10,,,\n";
+        String extracts = "--extracts=" + directory.resolve("eod");
+        for (String name : List.of("2026-03-03", "2026-03-04", "2026-03-04/fills-2026-03-03.csv.gz")) {
+            Path moved = Files.move(directory.resolve("eod/" + name), directory.resolve("moved"));
+            assertThat(loadFills(rows, OPTION, extracts).assertExitStatus(1).err())
+                    .contains("cannot tell which fills are booked");
+            Files.move(moved, directory.resolve("eod/" + name));
+        }
+        for (int expectedCount : List.of(1, 0)) {
+            assertThat(loadFills(rows, OPTION, extracts)
+                            .assertExitStatus(0)
+                            .getJson()
+                            .get("applied")
+                            .asInt())
+                    .isEqualTo(expectedCount);
+        }
+        assertThat(loadFills("2026-03-02,1,opened,2,1,1,10,,,\n", OPTION, extracts)
+                        .err())
+                .contains("an opening position");
+        assertThat(cluster.runJson("positions", "--account=1").findValuesAsString("quantity"))
+                .containsExactly("15", "0");
+    }
+
     private CommandResult loadFills(String rows, Object... options) {
         return cluster.loadCsv("fills", HEADER + rows, options);
     }
 
     private void runEndOfDay(String date) {
-        cluster.runJson("eod", "--trade-date", date, "--output-directory", directory.resolve(date), "--confirm");
+        cluster.runJson(
+                "eod", "--trade-date", date, "--output-directory", directory.resolve("eod/" + date), "--confirm");
     }
 
     private String getQuantity() {

@@ -1,0 +1,140 @@
+package io.ruthven.eod;
+
+import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.command.LedgerSummary;
+import io.ruthven.protocol.command.SourceStatistics;
+import io.ruthven.protocol.history.HistoryFilter;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.RequestFailedException;
+import java.io.IOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletionException;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the applied bookings of closed and open dates, from the cluster's history or, if that is deleted, from archives.
+ *
+ * @param extractsDirectory has the output directories of the ends of day below it
+ */
+public record BookingScanner(JobContext context, @Nullable Path extractsDirectory) {
+    /**
+     * Passes the bookings of {@code firstDate} and later dates in {@code summary} to {@code consumer}, at least once and with their
+     * positions. Archives supply only the kinds that {@link ArchiveReader} reads. {@code filter} runs on any thread.
+     */
+    public void scanBookings(
+            LocalDate firstDate, LedgerSummary summary, Predicate<Booking> filter, ObjLongConsumer<Booking> consumer)
+            throws IOException {
+        try {
+            scanHistory(firstDate, DateLocator.findFirstPosition(context, firstDate), summary, filter, consumer);
+        } catch (CompletionException e) {
+            JobContext.requireErrorCode(e, ErrorCode.NOT_FOUND);
+            if (extractsDirectory == null) {
+                throw new EndOfDayException(RequestFailedException.fromCause(e).getMessage()
+                        + "; pass --extracts with the directory that holds the output directories of eod from "
+                        + firstDate + " on");
+            }
+            LocalDate firstUnarchivedDate = Stream.concat(
+                            Stream.of(summary.firstOpenDate()),
+                            summary.sources().stream().map(SourceStatistics::tradeDate))
+                    .min(LocalDate::compareTo)
+                    .orElseThrow();
+            for (Path archive : findArchives(extractsDirectory, firstDate, firstUnarchivedDate, summary)) {
+                ArchiveReader.readBookings(archive, (booking, position) -> {
+                    if (filter.test(booking)) {
+                        consumer.accept(booking, position);
+                    }
+                });
+            }
+            scanHistory(
+                    firstUnarchivedDate,
+                    OpenDate.findFirstPosition(OpenDate.groupSources(summary.sources(), date -> true)),
+                    summary,
+                    filter,
+                    consumer);
+        }
+    }
+
+    private void scanHistory(
+            LocalDate firstDate,
+            long firstPosition,
+            LedgerSummary summary,
+            Predicate<Booking> filter,
+            ObjLongConsumer<Booking> consumer) {
+        context.openHistory()
+                .scanRange(
+                        firstPosition,
+                        summary.position(),
+                        HistoryFilter.ofDatesAfter(firstDate.minusDays(1)),
+                        entries -> entries.stream()
+                                .filter(entry -> !entry.continuation()
+                                        && entry.command() instanceof Booking booking
+                                        && filter.test(booking))
+                                .toList(),
+                        entries ->
+                                entries.forEach(entry -> consumer.accept((Booking) entry.command(), entry.position())));
+    }
+
+    /**
+     * Returns a verified archive of each date with bookings from {@code firstDate} to before {@code endDate}. Each manifest
+     * names its own date and those that were open, so a missing directory leaves one of them without an archive.
+     */
+    private Collection<Path> findArchives(Path root, LocalDate firstDate, LocalDate endDate, LedgerSummary summary)
+            throws IOException {
+        Predicate<LocalDate> isSelected = date -> !date.isBefore(firstDate) && date.isBefore(endDate);
+        Map<LocalDate, Path> archives = new TreeMap<>();
+        NavigableSet<LocalDate> bookedDates = new TreeSet<>();
+        NavigableSet<LocalDate> endedDates = new TreeSet<>();
+        for (Path file : listManifestFiles(root)) {
+            Manifest manifest = Manifest.readFile(file);
+            if (!Extract.belongsToCluster(manifest, context)) {
+                continue;
+            }
+            endedDates.add(manifest.getTradeDate());
+            bookedDates.addAll(manifest.getOpenDateFillCounts().keySet());
+            bookedDates.addAll(manifest.getClosedDates());
+            for (LocalDate date : manifest.getClosedDates()) {
+                // The manifest of an earlier revision has no archive beside it.
+                Path archive = FillArchive.resolveFile(file.resolveSibling(""), date);
+                if (isSelected.test(date) && manifest.matchesFile(archive)) {
+                    archives.put(date, archive);
+                }
+            }
+        }
+        String subject = "cannot tell which fills are booked, because " + root + " has no ";
+        if (bookedDates.floor(firstDate) == null) {
+            throw new EndOfDayException(subject + "extract of this cluster that covers " + firstDate);
+        }
+        for (CutInfo cut : summary.endOfDayCuts()) {
+            LocalDate date = Objects.requireNonNull(cut.endOfDay()).tradeDate();
+            if (isSelected.test(date.minusDays(1)) && !endedDates.contains(date)) {
+                throw new EndOfDayException(subject + "complete extract of " + date);
+            }
+        }
+        for (LocalDate date : bookedDates) {
+            if (isSelected.test(date) && !archives.containsKey(date)) {
+                throw new EndOfDayException(subject + "archive of " + date + " that matches its manifest");
+            }
+        }
+        return archives.values();
+    }
+
+    private static List<Path> listManifestFiles(Path root) throws IOException {
+        try (Stream<Path> files = Files.walk(root, FileVisitOption.FOLLOW_LINKS)) {
+            return files.filter(file -> file.endsWith(Extract.MANIFEST_NAME)).toList();
+        }
+    }
+}
