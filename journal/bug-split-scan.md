@@ -9,6 +9,7 @@ the log, and limited reversals too.
 **Fix**, under version 3. `DatedChangeReader` keeps amendments for one log position. A split reads only the ranges of
 positions that hold bookings of the later dates. A reversal has no limit.
 
-**Tests.** `SplitScanTest`. Only the shared case measures the heap.
+**Tests.** `SplitScanTest`. `SplitHeapTest` measures the live heap during a scan; with the rules of version 2 it fails with
+150 bytes per amendment.
 
 **Cost.** Reversing a split reads the history up to its last conversion, and later commands wait meanwhile.

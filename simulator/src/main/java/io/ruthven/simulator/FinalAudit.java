@@ -1,12 +1,15 @@
 package io.ruthven.simulator;
 
 import io.ruthven.client.ClientSettings;
+import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.CutPage;
 import io.ruthven.protocol.command.DismissPending;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.wire.Query;
 import io.ruthven.simulator.cluster.SimulatedClient;
 import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedReplica;
@@ -35,6 +38,7 @@ public final class FinalAudit {
         commands.add(generator.createFill());
         commands.add(new CreateCut("audit-" + cluster.getModel().getPosition(), ""));
         requireDefiniteResults(commands);
+        auditOldestCut();
         cluster.getReplicas().forEach(this::auditReplica);
         cluster.getLearners().forEach(this::auditReplica);
     }
@@ -49,6 +53,38 @@ public final class FinalAudit {
             }
         }
         client.getProcess().close();
+    }
+
+    /** Only a deletion that overtakes the request may refuse a cut at the oldest position that the cluster reports. */
+    private void auditOldestCut() {
+        if (cluster.getModel().isVersion1()) {
+            return;
+        }
+        SimulatedClient client = cluster.startClient(ClientSettings.DEFAULT);
+        long oldestPosition = readOldestPosition(client);
+        long position = Math.max(1, oldestPosition);
+        // A released end-of-day cut does not return.
+        while (cluster.getModel().findMarksVersion(position).isPresent()
+                && position < cluster.getModel().getPosition()) {
+            position++;
+        }
+        if (cluster.awaitResult(client.createCutAt("oldest-" + position, position))
+                        .isEmpty()
+                && readOldestPosition(client) <= position) {
+            throw new AssertionError("no cut at position " + position + "; the oldest position is " + oldestPosition);
+        }
+        client.getProcess().close();
+    }
+
+    private long readOldestPosition(SimulatedClient client) {
+        byte[] page = cluster.awaitResult(client.getUncheckedClient().query(new Query.Cuts(0, 0, false)))
+                .value();
+        long oldestPosition = CutPage.decode(new ByteReader(page)).oldestPosition();
+        long maxPosition = cluster.getModel().getMaxOldestPosition();
+        if (oldestPosition > maxPosition) {
+            throw new AssertionError("the oldest position is " + oldestPosition + "; expected at most " + maxPosition);
+        }
+        return oldestPosition;
     }
 
     private void auditReplica(SimulatedReplica replica) {

@@ -138,7 +138,7 @@ class BookingModelTest {
 
         private void applyCommand(Command command) {
             List<Row> previousRows = model.getRowsAt(model.getPosition());
-            model.beginEntry();
+            model.beginEntry(LOG_TIME_MICROS);
             model.applyCommand(command);
             Result result = continuous.applyCommand(command);
             Supplier<String> description = () -> "seed " + seed + ": " + result + " for " + command;

@@ -67,7 +67,7 @@ final class LogChecker {
     void checkAppliedEntry(int replicaId, long replicaTerm, LogEntry entry, long position) {
         if (entry.index() == commits.size() + 1L) {
             if (entry.type() == EntryType.COMMAND) {
-                model.beginEntry();
+                model.beginEntry(EntryPayload.readTimestampMicros(entry.payload()));
                 EntryPayload.readSections(
                         entry.payload(),
                         (buffer, offset, length, principal) -> applyCommands(new ByteReader(buffer, offset, length)));

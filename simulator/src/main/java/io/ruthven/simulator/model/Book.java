@@ -50,6 +50,7 @@ final class Book {
     final List<Booked> actions = new ArrayList<>();
 
     final Map<Integer, Booked> latestVersion1Actions = new TreeMap<>();
+    final NavigableMap<LocalDate, Long> firstPositions = new TreeMap<>();
     final Map<LocalDate, Long> lastPositions = new HashMap<>();
     LocalDate firstOpenDate = LocalDate.EPOCH;
     long position;
@@ -283,10 +284,15 @@ final class Book {
             changesByRow
                     .computeIfAbsent(change.amounts(), key -> new ArrayList<>())
                     .add(change);
-            lastPositions.put(change.date(), position);
+            recordDate(change.date());
         }
         stagedRemovals.forEach(changesByRow::remove);
         clearStagedChanges();
+    }
+
+    void recordDate(LocalDate tradeDate) {
+        firstPositions.putIfAbsent(tradeDate, position);
+        lastPositions.put(tradeDate, position);
     }
 
     void clearStagedChanges() {

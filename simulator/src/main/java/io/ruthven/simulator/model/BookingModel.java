@@ -59,7 +59,7 @@ final class BookingModel {
             return ReferenceModel.REJECTED;
         }
         chains = stagedChains;
-        bookings.forEach(booking -> book.lastPositions.put(booking.id().tradeDate(), book.position));
+        bookings.forEach(booking -> book.recordDate(booking.id().tradeDate()));
         return Result.ofApplied(book.position);
     }
 

@@ -10,6 +10,7 @@ import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.CreatePastCut;
 import io.ruthven.protocol.command.DeleteHistory;
 import io.ruthven.protocol.command.DismissPending;
+import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.FreezeDates;
 import io.ruthven.protocol.command.Genesis;
@@ -22,7 +23,6 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.ReleaseCut;
 import io.ruthven.protocol.command.RestoreMarks;
 import io.ruthven.protocol.command.Result;
-import io.ruthven.protocol.command.SetRetention;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.command.UpdateAccount;
 import java.time.LocalDate;
@@ -33,13 +33,25 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Follows the committed log, and tells which results, rows and cuts a client may see. */
 public final class ReferenceModel {
     static final Result REJECTED = Result.ofRejected(Reason.NONE);
+
+    /** The reasons that a fault gives any command. */
+    private static final Set<Reason> FAULT_REASONS = Set.of(
+            Reason.TIMEOUT,
+            Reason.NO_QUORUM,
+            Reason.OVERLOADED,
+            Reason.DISK_FULL,
+            Reason.MEMORY_FULL,
+            Reason.CLIENT_CLOSED);
 
     private final BookingModel bookingModel = new BookingModel();
     private final Book book = bookingModel.book;
@@ -57,6 +69,8 @@ public final class ReferenceModel {
 
     private final Map<Long, Command> commandsByPosition = new HashMap<>();
     private final Set<Command> version1Rejections = new HashSet<>();
+    private final Set<Command> submittedCommands = new HashSet<>();
+    private final Set<Command> repeatedCommands = new HashSet<>();
     private long position;
     private final Map<String, Long> entryCutsByMarks = new HashMap<>();
 
@@ -66,12 +80,15 @@ public final class ReferenceModel {
     private long closurePosition;
     private long lastVersion1Position;
     private long archivedPosition;
-    private boolean hasRetentionPeriod;
+    private final RetentionModel retention = new RetentionModel();
     private long deletedPosition;
     private long version1DeletedPosition;
-    private long activationPosition;
-    private boolean hasFrozenDates;
-    private boolean hasStartedAtVersion1;
+    private final NavigableSet<Long> version1Checkpoints = new TreeSet<>();
+
+    /** At least the oldest position that version 1 left. */
+    private long version1OldestPosition;
+
+    private int firstVersion;
 
     public long getPosition() {
         return position;
@@ -79,7 +96,12 @@ public final class ReferenceModel {
 
     /** Returns the position above which the fill history must be retained. */
     public long getDeletablePosition() {
-        return Math.max(deletedPosition, hasRetentionPeriod ? archivedPosition : version1DeletedPosition);
+        return Math.max(deletedPosition, version1DeletedPosition);
+    }
+
+    /** Returns the position from which every past cut must be available. */
+    public long getMaxOldestPosition() {
+        return Math.max(deletedPosition, version1OldestPosition);
     }
 
     public boolean isVersion1() {
@@ -131,12 +153,14 @@ public final class ReferenceModel {
     }
 
     public boolean mayBeExpired(long cutPosition) {
+        boolean isOld = cutPosition <= retention.getExpiredPosition() && !pastCutRequests.containsKey(cutPosition);
         return uncertainCuts.contains(cutPosition)
                 || releasedCuts.contains(cutPosition)
-                || ((hasRetentionPeriod || cutPosition < deletedPosition) && !pinnedCuts.contains(cutPosition));
+                || ((isOld || cutPosition < deletedPosition) && !pinnedCuts.contains(cutPosition));
     }
 
-    public void beginEntry() {
+    public void beginEntry(long leaderTimeMicros) {
+        retention.beginEntry(leaderTimeMicros);
         entryCutsByMarks.clear();
     }
 
@@ -147,7 +171,13 @@ public final class ReferenceModel {
             lastVersion1Position = position;
         }
         commandsByPosition.put(position, command);
+        retention.applyCommand(command);
         Result result = decideResult(command);
+        if (!book.isVersion1()) {
+            deletedPosition = Math.max(deletedPosition, Math.min(archivedPosition, retention.getExpiredPosition()));
+        } else if (result.status() == Status.APPLIED && command.getType().takesCheckpoint()) {
+            addVersion1Checkpoint();
+        }
         loggedResults.computeIfAbsent(command, key -> new ArrayList<>()).add(result);
         if (book.isVersion1() && result.equals(REJECTED)) {
             version1Rejections.add(command);
@@ -158,15 +188,10 @@ public final class ReferenceModel {
     public boolean isValidResult(Command command, Result result) {
         List<? extends Booking> bookings = getBookings(command);
         if (result.status() == Status.UNKNOWN) {
-            return result.reason() == Reason.DATE_CLOSED
-                    ? bookings.isEmpty() || bookingModel.hasClosedDate(bookings)
-                    : result.reason() != Reason.HISTORY_CONFLICT;
+            return mayBeUnknown(command, result.reason());
         }
         if (result.reason() == Reason.VERSION_NOT_ACTIVE) {
-            return hasStartedAtVersion1 && command.getMinVersion() > 1;
-        }
-        if (result.reason() == Reason.HISTORY_NOT_ARCHIVED && hasFrozenDates && command instanceof DeleteHistory) {
-            return true; // A freeze lowers the archived position to a first booking, which the model does not track.
+            return command.getMinVersion() > firstVersion;
         }
         if (command instanceof CreatePastCut cut && result.reason() == Reason.HISTORY_DELETED) {
             return !isRebuildable(cut.position());
@@ -183,6 +208,24 @@ public final class ReferenceModel {
                 .anyMatch(candidate -> candidate.status() == result.status()
                         && (candidate.position() == result.position()
                                 || (candidate.equals(REJECTED) && canExplainRejection(result.position(), command))));
+    }
+
+    private boolean mayBeUnknown(Command command, Reason reason) {
+        if (FAULT_REASONS.contains(reason)) {
+            return true;
+        }
+        if (reason == Reason.DATE_CLOSED && !getBookings(command).isEmpty()) {
+            return bookingModel.hasClosedDate(getBookings(command));
+        }
+        boolean wasRejected = loggedResults.getOrDefault(command, List.of()).contains(REJECTED);
+        boolean mayPrecedeItsVersion = command.getMinVersion() > firstVersion;
+        if (reason == Reason.OUT_OF_ORDER) {
+            // Neither a rejection at admission nor that of a copy's original is retained for this client.
+            return mayPrecedeItsVersion
+                    || (wasRejected && command instanceof Fill && repeatedCommands.contains(command));
+        }
+        // Version 1 retains no results, so a client reports the rejection of its retry as unknown.
+        return firstVersion == 1 && reason != Reason.HISTORY_CONFLICT && (wasRejected || mayPrecedeItsVersion);
     }
 
     /** A rejected booking may name its own entry or that of an applied booking. */
@@ -205,6 +248,9 @@ public final class ReferenceModel {
 
     /** Admission may reject a command of a later version without logging it. */
     public void recordSubmission(Command command) {
+        if (!submittedCommands.add(command)) {
+            repeatedCommands.add(command);
+        }
         if (book.isVersion1() && command.getMinVersion() > 1) {
             version1Rejections.add(command);
         }
@@ -278,21 +324,19 @@ public final class ReferenceModel {
             }
             book.instruments.put(put.instrument().id(), put.instrument());
         } else if (command instanceof Genesis genesis) {
-            hasStartedAtVersion1 |= book.isVersion1() && genesis.stateMachineVersion() == 1;
+            firstVersion = firstVersion == 0 ? genesis.stateMachineVersion() : firstVersion;
             if (book.isVersion1() && genesis.stateMachineVersion() > 2) {
                 marks.activateVersion3(endOfDayCuts.values());
             }
             if (book.isVersion1() && genesis.stateMachineVersion() > 1) {
                 book.activateVersion2();
-                activationPosition = position;
             }
             if (!book.isAtLeastVersion3() && genesis.stateMachineVersion() >= 3) {
                 book.activateVersion3();
             }
         } else if (command instanceof RestoreMarks fragment && fragment.isLast()) {
             marks.loadVersion(fragment.version());
-        } else if (command instanceof SetRetention retention) {
-            hasRetentionPeriod |= retention.periodSeconds() > 0;
+
         } else if (command instanceof DismissPending dismissal) {
             return bookingModel.dismissPending(dismissal.amendmentId());
         } else if (command instanceof DeleteHistory deletion) {
@@ -320,10 +364,21 @@ public final class ReferenceModel {
         return result;
     }
 
-    /** Version 1 also deleted the checkpoint from which its remaining history would be replayed. */
+    /** Version 1 keeps the segments that are not archived, and the checkpoints of retained cuts. */
+    private void addVersion1Checkpoint() {
+        version1Checkpoints.add(position);
+        Long firstComplete = version1Checkpoints.floor(version1DeletedPosition);
+        if (firstComplete != null) {
+            long firstCut = marksVersionsByCut.keySet().stream()
+                    .filter(cut -> cut >= firstComplete && !mayBeExpired(cut))
+                    .findFirst()
+                    .orElse(position);
+            version1OldestPosition = Objects.requireNonNull(version1Checkpoints.floor(firstCut));
+        }
+    }
+
     private boolean isRebuildable(long cutPosition) {
-        return cutPosition >= getDeletablePosition()
-                && (version1DeletedPosition == 0 || cutPosition >= activationPosition);
+        return cutPosition >= getMaxOldestPosition();
     }
 
     /** The model knows no checkpoints, so a cut in history that may be deleted may have been refused. */
@@ -335,9 +390,7 @@ public final class ReferenceModel {
         if (!marksVersionsByCut.containsKey(cutPosition) || releasedCuts.contains(cutPosition)) {
             pastCutRequests.put(cutPosition, position);
         }
-        // Once it has closed a date, version 1 can delete any segment, and each checkpoint without a cut.
-        boolean mayLackCheckpoint = cutPosition <= lastVersion1Position && version1DeletedPosition > 0;
-        if (isRebuildable(cutPosition) && !mayLackCheckpoint) {
+        if (isRebuildable(cutPosition)) {
             releasedCuts.remove(cutPosition);
         } else if (!marksVersionsByCut.containsKey(cutPosition)) {
             uncertainCuts.add(cutPosition);
@@ -390,9 +443,16 @@ public final class ReferenceModel {
             return REJECTED;
         }
         book.firstOpenDate = tradeDate;
-        hasFrozenDates = true;
+        limitArchivedPosition();
         closurePosition = position;
         return Result.ofApplied(position);
+    }
+
+    /** No booking of a frozen date counts as archived. */
+    private void limitArchivedPosition() {
+        archivedPosition = book.firstPositions.subMap(firstUnarchivedDate, book.firstOpenDate).values().stream()
+                .map(first -> first - 1)
+                .reduce(archivedPosition, Math::min);
     }
 
     private Result closeDates(CloseDates close) {
@@ -409,6 +469,7 @@ public final class ReferenceModel {
         book.firstOpenDate = Collections.max(List.of(book.firstOpenDate, close.tradeDate()));
         closurePosition = position;
         archivedPosition = Math.max(archivedPosition, close.archivedPosition());
+        limitArchivedPosition();
         if (book.isVersion1()) {
             version1DeletedPosition = archivedPosition;
         }
