@@ -22,6 +22,9 @@ public interface CutHost {
     /** Recomputes the state at a retained cut from a checkpoint and the fill history. */
     CompletionStage<CutSource> rebuildCut(CutInfo cut);
 
+    /** Returns whether {@link #rebuildCut} may read the archive. Such rebuilds have a limit of their own. */
+    boolean needsArchive(long position);
+
     /** Returns the applied state without logging a cut, or null unless the replica serves at {@code minPosition} or above. */
     @Nullable
     CutSource captureState(long minPosition);

@@ -20,6 +20,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -49,7 +50,8 @@ public final class CutService {
     /** Applied cuts that wait for memory, in position order. Each holds a snapshot, and counts as in progress. */
     private final Queue<DeferredRender> deferredRenders = new ArrayDeque<>();
 
-    private int rebuildCount;
+    private final Semaphore localRebuildPermits;
+    private final Semaphore archiveRebuildPermits;
 
     /** The size of the newest rendered cut. Until one is known, cuts render one at a time. */
     private long expectedCutBytes;
@@ -64,6 +66,8 @@ public final class CutService {
         this.clock = platform.getClock();
         this.sequencer = sequencer;
         this.host = host;
+        localRebuildPermits = new Semaphore(settings.maxCutsInProgress());
+        archiveRebuildPermits = new Semaphore(settings.maxCutsInProgress());
         pool = new PartPool(Math.min(PartPool.DEFAULT_MAX_FREE_BYTES, settings.maxCacheBytes()));
         renderer = new CutRenderer(
                 platform.startLowPriorityPool("render", settings.renderParallelism()),
@@ -180,16 +184,17 @@ public final class CutService {
         if (cut.renderStarted) {
             return; // The request arrived before the command applied.
         }
-        if (rebuildCount >= settings.maxCutsInProgress()) {
+        Semaphore permits = host.needsArchive(info.position()) ? archiveRebuildPermits : localRebuildPermits;
+        if (!permits.tryAcquire()) {
             cache.removeCut(
                     cut,
                     new RequestFailedException(
-                            ErrorCode.OVERLOADED, rebuildCount + " cuts are being rebuilt, which is the limit"));
+                            ErrorCode.OVERLOADED,
+                            settings.maxCutsInProgress() + " cuts are being rebuilt, which is the limit"));
             return;
         }
-        rebuildCount++;
         CompletionStage<CutSource> source = host.rebuildCut(info);
-        source.whenComplete((result, failure) -> sequencer.execute(() -> rebuildCount--));
+        source.whenComplete((result, failure) -> permits.release());
         awaitHost(cut, source, rebuilt -> {
             // The rebuild has checked the free heap. Waiting could deadlock: another replica may need this report
             // first.

@@ -69,6 +69,11 @@ record CutLookup(
     }
 
     @Override
+    public boolean needsArchive(long position) {
+        return store.needsArchive(position);
+    }
+
+    @Override
     public @Nullable CutSource captureState(long minPosition) {
         if (!raft.isServing() || applier.getState().getPosition() < minPosition) {
             return null;

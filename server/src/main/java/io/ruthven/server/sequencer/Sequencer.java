@@ -9,6 +9,7 @@ import io.ruthven.consensus.RaftNode;
 import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.ChecksumReport.Subject;
+import io.ruthven.protocol.command.CreatePastCut;
 import io.ruthven.protocol.handshake.Purpose;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request;
@@ -359,14 +360,22 @@ public final class Sequencer {
                     environment.settings.cuts().maxCutsInProgress() + " cuts are in progress, which is the limit");
         }
         int maxPastCutCount = environment.settings.cuts().maxCutsInProgress() / 2;
-        if (batch.hasPastCut()
-                && applier.isLoaded()
-                && applier.getState().getCuts().getUnconfirmedCuts().size() >= maxPastCutCount) {
+        if (batch.hasPastCut() && applier.isLoaded() && countCompetingCuts(batch) >= maxPastCutCount) {
             return new Failure(
                     ErrorCode.OVERLOADED, maxPastCutCount + " cuts are unconfirmed, which is the limit for a past cut");
         }
         Failure refusal = batch.addsData() ? role.findRefusal() : null;
         return refusal != null ? refusal : marksRestorer.findRefusal(batch.commands);
+    }
+
+    /** Counts the unconfirmed cuts that need the archive if the past cut at the end of {@code batch} does, and else the others. */
+    private long countCompetingCuts(SubmittedBatch batch) {
+        boolean needsArchive =
+                batch.commands.getCommand(batch.commands.getCommandCount() - 1) instanceof CreatePastCut request
+                        && store.needsArchive(request.position());
+        return applier.getState().getCuts().getUnconfirmedCuts().stream()
+                .filter(cut -> store.needsArchive(cut.position()) == needsArchive)
+                .count();
     }
 
     private void reportCheckpoint(long position, String checksum) {

@@ -17,61 +17,49 @@ import io.ruthven.state.position.PositionSnapshot;
 import io.ruthven.state.position.PositionStore;
 import io.ruthven.storage.file.CorruptFileException;
 import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.LongPredicate;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
-/** Recomputes old cuts and marks, one at a time, from a checkpoint and the history after it. */
+/**
+ * Recomputes old cuts and marks from a checkpoint and the history after it: one at a time from the disk, and beside that
+ * one from the archive, which may be slow.
+ */
 final class CutRebuilder {
     /** Each reader has one disk read in flight, and a log sync may queue behind all of them. */
     private static final int MAX_READER_COUNT = 3;
 
     private static final int MAX_SHARD_COUNT = 6;
-    private static final int MAX_REACHED_ROW_COUNTS = 32;
 
     private static final long POSITIONS_RETENTION_NS = TimeUnit.MINUTES.toNanos(1);
 
-    // The upper ends of the ranges in docs/sizing.md.
-    private static final int TABLE_BYTES_PER_ROW = 66;
-    private static final int CUT_BYTES_PER_ROW = 12;
-
     private final StoreEnvironment environment;
     private final CheckpointFiles checkpointFiles;
-    private final Supplier<PositionStore> positionsFactory;
-    private final Executor executor;
-    private final ReplayPipeline pipeline;
     private final Consumer<String> corruptionListener;
+    private final RebuildMemory memory;
+    private final RebuildQueue localQueue;
+    private final RebuildQueue archiveQueue;
 
-    /** The first element is in progress. Belongs to the thread of {@link #executor}. */
-    private final Queue<Request<?>> requests = new ArrayDeque<>();
-
-    /** Kept for the next rebuild, because the page faults of a new table would delay every thread that allocates. */
-    private @Nullable PositionStore positions;
-
-    /** The row counts that the latest rebuilds reached beyond their estimates, by position, so that a repeat is refused at once. */
-    private final Map<Long, Long> reachedRowCounts = new LinkedHashMap<>();
-
-    private long startedCount;
-
-    private long allocatedRowCount;
-    private volatile LongPredicate hasFreeBytes = byteCount -> true;
+    /** The first of the {@code requests}, which belong to the thread of {@code executor}, is in progress. */
+    private record RebuildQueue(Executor executor, ReplayPipeline pipeline, Queue<Request<?>> requests) {
+        static RebuildQueue startThreads(Platform platform, String name, int readerCount) {
+            Executor readers = platform.startLowPriorityPool(name + "-reader", readerCount);
+            Executor executor = platform.startLowPriorityPool(name, 1);
+            return new RebuildQueue(executor, new ReplayPipeline(readers, executor), new ArrayDeque<>());
+        }
+    }
 
     private record Request<T>(
             CheckpointCatalog checkpoints,
             long position,
             CompletableFuture<Long> rowCount,
-            Function<StateMachine, CompletableFuture<T>> replay,
+            BiFunction<ReplayPipeline, StateMachine, CompletableFuture<T>> replay,
             CompletableFuture<T> result) {}
 
     CutRebuilder(StoreEnvironment environment, CheckpointFiles checkpointFiles, Consumer<String> corruptionListener) {
@@ -82,18 +70,25 @@ final class CutRebuilder {
         PositionSettings settings = new PositionSettings(shardCount, live.queueCapacity(), live.batchSize());
         // Separate shard workers, so that a replay does not delay the live shards.
         Executor shardWorkers = platform.startLowPriorityPool("replay-shard", shardCount);
-        Executor readers =
-                platform.startLowPriorityPool("replay-reader", Math.min(live.shardCount(), MAX_READER_COUNT));
+        int readerCount = Math.min(live.shardCount(), MAX_READER_COUNT);
         this.environment = environment;
         this.checkpointFiles = checkpointFiles;
-        this.positionsFactory = () -> new PositionStore(settings, shardWorkers);
-        this.executor = platform.startLowPriorityPool("replay", 1);
-        this.pipeline = new ReplayPipeline(readers, executor);
         this.corruptionListener = corruptionListener;
+        this.memory = new RebuildMemory(() -> new PositionStore(settings, shardWorkers));
+        this.localQueue = RebuildQueue.startThreads(platform, "replay", readerCount);
+        this.archiveQueue = environment.directory().getArchive() == null
+                ? localQueue
+                : RebuildQueue.startThreads(platform, "replay-archive", readerCount);
     }
 
     void setHeapCheck(LongPredicate check) {
-        hasFreeBytes = check;
+        memory.setHeapCheck(check);
+    }
+
+    /** Returns whether rebuilding {@code position} may read the archive. */
+    boolean needsArchive(LoadedState state, long position) {
+        return environment.directory().getArchive() != null
+                && position < state.history().getClosedPosition();
     }
 
     /** Called on the sequencer, once the checkpoints of {@code state} are on disk. */
@@ -102,28 +97,30 @@ final class CutRebuilder {
         return enqueueRequest(
                 state,
                 position,
-                base -> cuts.usesFillTime(position)
+                (pipeline, base) -> cuts.usesFillTime(position)
                         ? pipeline.replayToCutWithFillTime(base, state.history(), position)
                         : pipeline.replayToCut(base, state.history(), position));
     }
 
     CompletableFuture<List<RestoreMarks>> rebuildMarks(LoadedState state, long position, String name) {
-        return enqueueRequest(state, position, base -> pipeline.replayToMarks(base, state.history(), position, name));
+        return enqueueRequest(
+                state, position, (pipeline, base) -> pipeline.replayToMarks(base, state.history(), position, name));
     }
 
     private <T> CompletableFuture<T> enqueueRequest(
-            LoadedState state, long position, Function<StateMachine, CompletableFuture<T>> replay) {
+            LoadedState state, long position, BiFunction<ReplayPipeline, StateMachine, CompletableFuture<T>> replay) {
+        RebuildQueue queue = needsArchive(state, position) ? archiveQueue : localQueue;
         StateMachine live = state.stateMachine();
         CutCatalog cuts = live.getCuts();
         CompletableFuture<Long> rowCount = live.getPositions()
                 .takeSnapshot()
-                .thenApplyAsync(snapshot -> estimateRowCount(snapshot, cuts, position), executor);
+                .thenApplyAsync(snapshot -> estimateRowCount(snapshot, cuts, position), queue.executor);
         Request<T> request =
                 new Request<>(live.getCheckpoints(), position, rowCount, replay, new CompletableFuture<>());
-        executor.execute(() -> {
-            requests.add(request);
-            if (requests.size() == 1) {
-                startRebuild(request);
+        queue.executor.execute(() -> {
+            queue.requests.add(request);
+            if (queue.requests.size() == 1) {
+                startRebuild(queue, request);
             }
         });
         return request.result;
@@ -136,52 +133,22 @@ final class CutRebuilder {
         }
     }
 
-    private <T> void startRebuild(Request<T> request) {
-        startedCount++;
+    private <T> void startRebuild(RebuildQueue queue, Request<T> request) {
+        RebuildMemory.Reservation reservation = memory.createReservation(request.position);
         CompletableFuture<T> rebuild = request.rowCount
-                .thenAcceptAsync(
-                        rowCount -> reserveHeap(
-                                request.position,
-                                Math.max(rowCount, reachedRowCounts.getOrDefault(request.position, 0L))),
-                        executor)
-                .thenApply(
-                        unused -> readBase(request.checkpoints.getBaseCheckpoint(request.position), request.position))
-                .thenCompose(request.replay);
-        var unused = rebuild.whenComplete((result, failure) -> executor.execute(() -> finishRebuild(request, rebuild)));
+                .thenApplyAsync(rowCount -> readBase(request, reservation.allocateTable(rowCount)), queue.executor)
+                .thenCompose(base -> request.replay.apply(queue.pipeline, base));
+        var unused = rebuild.whenComplete((result, failure) -> queue.executor.execute(() -> {
+            reservation.releaseHeap();
+            environment.scheduleTask(POSITIONS_RETENTION_NS, localQueue.executor, reservation::discardTable);
+            finishRebuild(queue, request, rebuild);
+        }));
     }
 
-    private void reserveHeap(long position, long rowCount) {
-        long reusedRowCount = positions == null ? 0 : allocatedRowCount;
-        long byteCount = Math.max(0, rowCount - reusedRowCount) * TABLE_BYTES_PER_ROW + rowCount * CUT_BYTES_PER_ROW;
-        if (!hasFreeBytes.test(byteCount)) {
-            positions = null;
-            throw new RequestFailedException(
-                    ErrorCode.MEMORY_FULL,
-                    "rebuilding position " + position + " needs " + (byteCount >> 20)
-                            + " MiB of free heap; restart a replica with a larger heap");
-        }
-        allocatedRowCount = Math.max(rowCount, reusedRowCount);
-    }
-
-    /** A retirement removes rows, so a past state may have any number more than the estimate. */
-    private void reserveGrowth(long position, long rowCount) {
-        if (rowCount > allocatedRowCount) {
-            long nextRowCount = rowCount + rowCount / 4;
-            reachedRowCounts.put(position, nextRowCount);
-            if (reachedRowCounts.size() > MAX_REACHED_ROW_COUNTS) {
-                reachedRowCounts.remove(reachedRowCounts.keySet().iterator().next());
-            }
-            reserveHeap(position, nextRowCount);
-        }
-    }
-
-    private StateMachine readBase(long position, long targetPosition) {
-        PositionStore reused = Objects.requireNonNullElseGet(positions, positionsFactory);
-        positions = reused;
-        reused.removeAllRows();
-        reused.setGrowthCheck(rowCount -> reserveGrowth(targetPosition, rowCount));
+    private StateMachine readBase(Request<?> request, PositionStore positions) {
+        long position = request.checkpoints.getBaseCheckpoint(request.position);
         try {
-            return checkpointFiles.readState(position, new InMemoryFillHistory(), reused, () -> {});
+            return checkpointFiles.readState(position, new InMemoryFillHistory(), positions, () -> {});
         } catch (CorruptFileException e) {
             // A report from a later task could follow the repair of the file. The history reports its own files.
             corruptionListener.accept(e.getFileName());
@@ -189,21 +156,10 @@ final class CutRebuilder {
         }
     }
 
-    private void scheduleReleaseOfPositions() {
-        long expectedCount = startedCount;
-        environment.scheduleTask(POSITIONS_RETENTION_NS, executor, () -> {
-            if (startedCount == expectedCount) {
-                positions = null;
-            }
-        });
-    }
-
-    private <T> void finishRebuild(Request<T> request, CompletableFuture<T> rebuild) {
-        requests.remove();
-        if (!requests.isEmpty()) {
-            startRebuild(requests.element());
-        } else {
-            scheduleReleaseOfPositions();
+    private <T> void finishRebuild(RebuildQueue queue, Request<T> request, CompletableFuture<T> rebuild) {
+        queue.requests.remove();
+        if (!queue.requests.isEmpty()) {
+            startRebuild(queue, queue.requests.element());
         }
         try {
             request.result.complete(rebuild.join());

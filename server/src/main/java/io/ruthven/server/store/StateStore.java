@@ -188,6 +188,11 @@ public final class StateStore {
         return rebuildAfterCheckpoints(position, state -> cutRebuilder.rebuildCut(state, position));
     }
 
+    /** Returns whether {@link #rebuildCut} may read the archive, which may be slow. */
+    public boolean needsArchive(long position) {
+        return current != null && cutRebuilder.needsArchive(current, position);
+    }
+
     /** Like {@link #rebuildCut}, for the commands that load the marks version committed at {@code position}. */
     public CompletableFuture<List<RestoreMarks>> rebuildMarks(long position, String name) {
         return rebuildAfterCheckpoints(position, state -> cutRebuilder.rebuildMarks(state, position, name));

@@ -269,6 +269,11 @@ class CutServiceTest {
         }
 
         @Override
+        public boolean needsArchive(long position) {
+            return false;
+        }
+
+        @Override
         public List<CutInfo> listUnconfirmedCuts() {
             return catalog.values().stream().filter(cut -> !cut.isConfirmed()).toList();
         }
