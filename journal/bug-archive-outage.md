@@ -14,4 +14,4 @@ Tests: `TimeoutDirectoryTest`, `ClosedDatesTest.openDatesNeedNoArchiveAndAnOutag
 would need one too. Making the open dates' files hot: that changes the checkpoint's bytes, and a new replica would wait for them.
 
 **Cost.** Each disk keeps the open dates' checkpoints, one per 4 million positions, as it does without an archive. The first read of an
-outage holds a shared thread for 2 s. An archive that is slow but answers within 2 s still delays other queries while closed history is read.
+outage holds a shared thread for 2 s. [A slow archive](bug-slow-archive.md) needed separate threads after all.

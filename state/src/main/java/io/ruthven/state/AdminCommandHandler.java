@@ -60,8 +60,11 @@ final class AdminCommandHandler {
         this.requiredReportCount = requiredReportCount;
     }
 
-    /** An update is decided and recorded as the whole definition that it gives, which readers of every release decode. */
+    /** Records forms that readers of release 0.2.0 decode: an update as its whole definition, a deletion without its flag. */
     Result applyAndRecord(Command command, String principal) {
+        if (command instanceof DeleteHistory deletion) {
+            return recordResult(new DeleteHistory(deletion.position()), deleteHistory(deletion), principal);
+        }
         Command recorded = command;
         ReferenceCatalog reference = catalogs.getReference();
         if (command instanceof UpdateAccount update) {
@@ -101,7 +104,6 @@ final class AdminCommandHandler {
             case RELEASE_CUT ->
                 selectResult(catalogs.releaseCut(((ReleaseCut) command).position()), Reason.CUT_NOT_FOUND);
             case SET_RETENTION -> applyAction(() -> setRetention((SetRetention) command));
-            case DELETE_HISTORY -> deleteHistory((DeleteHistory) command);
             case PIN_END_OF_DAY -> endOfDayRules.pinEndOfDay((PinEndOfDay) command);
             case FREEZE_DATES -> endOfDayRules.freezeDates((FreezeDates) command);
             case CLOSE_DATES -> endOfDayRules.closeDates((CloseDates) command);
@@ -268,6 +270,10 @@ final class AdminCommandHandler {
     private Result deleteHistory(DeleteHistory deletion) {
         if (deletion.position() > catalogs.getClosedDates().archivedPosition()) {
             return Result.ofRejected(Reason.HISTORY_NOT_ARCHIVED);
+        }
+        CutInfo retainedCut = deletion.releasesCuts() ? null : cuts.findUnpinnedCutBefore(deletion.position());
+        if (retainedCut != null) {
+            return Result.ofConflict(retainedCut.position());
         }
         catalogs.deleteHistory(deletion.position());
         return applyAction(this::addCheckpoint);

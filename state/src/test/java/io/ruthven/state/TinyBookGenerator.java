@@ -105,7 +105,7 @@ final class TinyBookGenerator {
         List<Command> commands = List.of(
                 new ReleaseCut(position),
                 new SetRetention(random.nextInt(2) * 1000L),
-                new DeleteHistory(position / 2),
+                new DeleteHistory(position / 2, position % 2 == 0),
                 new CreatePastCut(name, position),
                 new DescribeCut(position, new UUID(1, 2), StateFixture.START_MICROS, ""),
                 new AdvanceLogTime(),

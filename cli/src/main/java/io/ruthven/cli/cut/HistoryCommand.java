@@ -6,9 +6,11 @@ import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.client.CutLister;
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.CutPage;
 import io.ruthven.protocol.command.DeleteHistory;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Status;
 import java.time.LocalDate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -70,7 +72,11 @@ public final class HistoryCommand {
             if (!releasesCuts) {
                 requireNoIntradayCut(cuts, position);
             }
-            Result result = client.submit(new DeleteHistory(position)).join();
+            Result result = client.submit(new DeleteHistory(position, releasesCuts || !canCheckCutsInLog(client)))
+                    .join();
+            if (result.status() == Status.CONFLICT) {
+                throw describeRetainedCut(result.position(), position);
+            }
             return printCommandResult(describeHistory(client), result);
         }
 
@@ -87,10 +93,19 @@ public final class HistoryCommand {
                     .filter(cut -> cut.endOfDay() == null)
                     .findFirst()
                     .ifPresent(cut -> {
-                        throw new CommandFailedException(
-                                "the retained cut " + cut.position() + " needs the history before position " + position
-                                        + "; add --release-cuts to release it and any others");
+                        throw describeRetainedCut(cut.position(), position);
                     });
+        }
+
+        /** Only the logged check detects a past cut that is requested after {@link #requireNoIntradayCut}. */
+        private static boolean canCheckCutsInLog(RuthvenClient client) {
+            return client.getStatus().join().findStateMachineVersion().orElse(Integer.MAX_VALUE)
+                    >= CommandType.DELETE_UNUSED_HISTORY.getMinVersion();
+        }
+
+        private static CommandFailedException describeRetainedCut(long cutPosition, long position) {
+            return new CommandFailedException("the retained cut " + cutPosition + " needs the history before position "
+                    + position + "; add --release-cuts to release it and any others");
         }
     }
 }

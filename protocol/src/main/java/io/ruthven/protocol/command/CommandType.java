@@ -42,6 +42,7 @@ public enum CommandType {
     CREATE_PAST_CUT(43, Category.CUT, 2),
     DESCRIBE_CUT(44, Category.INTERNAL, 2),
     ADVANCE_LOG_TIME(45, Category.CUT, 2),
+    DELETE_UNUSED_HISTORY(49, Category.ADMINISTRATION, 3),
     FREEZE_DATES(50, Category.ADMINISTRATION, 2),
     RESET_LOG_TIME(55, Category.ADMINISTRATION, 2);
 
@@ -98,7 +99,7 @@ public enum CommandType {
 
     /** Returns whether a command of this type may take a checkpoint, and so must be the last of its log entry. */
     public boolean takesCheckpoint() {
-        return this == CHECKPOINT || this == PIN_END_OF_DAY || this == DELETE_HISTORY;
+        return this == CHECKPOINT || this == PIN_END_OF_DAY || this == DELETE_HISTORY || this == DELETE_UNUSED_HISTORY;
     }
 
     /** Returns whether this is a booking or reference data, which a cluster near its disk or memory limit refuses. */
@@ -107,7 +108,7 @@ public enum CommandType {
             case FILL, CANCEL, CORRECTION, GROUP, OPENING_POSITION, ADJUSTMENT, TRANSFER, EXPIRY, SPLIT -> true;
             case CHECKED_CANCEL, CHECKED_CORRECTION, DELIVERING_EXPIRY, REVERSAL -> true;
             case UPDATE_INSTRUMENT, UPDATE_ACCOUNT, QUANTITY_CANCEL -> true;
-            case RETIREMENT -> false;
+            case RETIREMENT, DELETE_UNUSED_HISTORY -> false;
             case CREATE_CUT, RELEASE_CUT, SET_RETENTION, PIN_END_OF_DAY, FREEZE_DATES, CLOSE_DATES, DISMISS_PENDING ->
                 false;
             case PUT_INSTRUMENT, PUT_ACCOUNT, MARKS_CHUNK, COMMIT_MARKS, COMMIT_DATED_MARKS -> true;
@@ -150,7 +151,8 @@ public enum CommandType {
             case CREATE_PAST_CUT -> CreatePastCut.decodeBody(reader);
             case DESCRIBE_CUT -> DescribeCut.decodeBody(reader);
             case ADVANCE_LOG_TIME -> new AdvanceLogTime();
-            case DELETE_HISTORY -> DeleteHistory.decodeBody(reader);
+            case DELETE_HISTORY -> DeleteHistory.decodeBody(reader, true);
+            case DELETE_UNUSED_HISTORY -> DeleteHistory.decodeBody(reader, false);
             case CREATE_CUT -> CreateCut.decodeBody(reader);
             case RELEASE_CUT -> ReleaseCut.decodeBody(reader);
             case SET_RETENTION -> SetRetention.decodeBody(reader);

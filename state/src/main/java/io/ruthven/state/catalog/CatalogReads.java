@@ -28,7 +28,7 @@ public final class CatalogReads {
     public static boolean mayReadFile(Catalogs live, Command command) {
         return switch (command.getType()) {
             case CREATE_CUT, CREATE_PAST_CUT, PIN_END_OF_DAY, RELEASE_CUT, SET_RETENTION, DELETE_HISTORY -> true;
-            case MARKS_CHUNK, COMMIT_MARKS, COMMIT_DATED_MARKS -> true;
+            case DELETE_UNUSED_HISTORY, MARKS_CHUNK, COMMIT_MARKS, COMMIT_DATED_MARKS -> true;
             case CHECKPOINT -> live.getCuts().getRetentionSeconds() > 0;
             case CHECKSUM_REPORT -> !live.getCuts().isInMemory(((ChecksumReport) command).position());
             default -> false;
@@ -57,6 +57,11 @@ public final class CatalogReads {
                 catalogs.releaseExpiredCuts();
             }
             case DELETE_HISTORY -> catalogs.deleteHistory(((DeleteHistory) command).position());
+            case DELETE_UNUSED_HISTORY -> {
+                long position = ((DeleteHistory) command).position();
+                cuts.findUnpinnedCutBefore(position);
+                catalogs.deleteHistory(position);
+            }
             default -> {}
         }
         if (command.getType().takesCheckpoint()) {

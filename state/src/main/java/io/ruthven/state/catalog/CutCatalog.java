@@ -73,8 +73,21 @@ public final class CutCatalog {
 
     /** Returns the retained cuts from {@code firstPosition} in position order. Reads the disk, lazily. */
     public Stream<CutInfo> streamRetainedCuts(long firstPosition) {
+        return streamRetainedCuts(firstPosition, Long.MAX_VALUE);
+    }
+
+    /** Returns the first retained intraday cut below {@code endPosition}, or null. Reads the disk. */
+    public @Nullable CutInfo findUnpinnedCutBefore(long endPosition) {
+        return streamRetainedCuts(deletedEndPosition, endPosition)
+                .filter(cut -> cut.endOfDay() == null)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private Stream<CutInfo> streamRetainedCuts(long firstPosition, long endPosition) {
         return StreamSupport.stream(
                         Spliterators.spliteratorUnknownSize(scanEntries(firstPosition), Spliterator.ORDERED), false)
+                .takeWhile(entry -> entry.getPosition() < endPosition)
                 .filter(entry -> !entry.isReleased())
                 .map(CutEntry::cut);
     }
