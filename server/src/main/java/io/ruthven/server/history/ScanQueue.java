@@ -13,7 +13,10 @@ import java.util.concurrent.Executor;
  * position, which therefore reaches the streams ahead of it and then shares their scans. Thread-safe.
  */
 final class ScanQueue {
-    private static final int MAX_WAITING_PAGES = 256;
+    private static final int MAX_WAITING_STREAMS = 256;
+
+    /** Lower, because each takes a scan of its own, even after its client has left. */
+    private static final int MAX_WAITING_EXPORTS = 32;
 
     /** Each page takes up to 1 MiB until its scan ends. */
     private static final int MAX_PAGES_PER_SCAN = 16;
@@ -27,12 +30,13 @@ final class ScanQueue {
     }
 
     void addRequest(PageRequest request) {
-        if (tryEnqueue(request)) {
+        int maxCount = request.isStream() ? MAX_WAITING_STREAMS : MAX_WAITING_EXPORTS;
+        if (tryEnqueue(request, maxCount)) {
             threads.execute(this::runScan);
         } else {
             request.page()
                     .completeExceptionally(new RequestFailedException(
-                            ErrorCode.OVERLOADED, "the limit of " + MAX_WAITING_PAGES + " history scans is reached"));
+                            ErrorCode.OVERLOADED, "the limit of " + maxCount + " history scans is reached"));
         }
     }
 
@@ -48,8 +52,11 @@ final class ScanQueue {
         }
     }
 
-    private synchronized boolean tryEnqueue(PageRequest request) {
-        return waiting.size() < MAX_WAITING_PAGES && waiting.add(request);
+    private synchronized boolean tryEnqueue(PageRequest request, int maxCount) {
+        long count = waiting.stream()
+                .filter(other -> other.isStream() == request.isStream())
+                .count();
+        return count < maxCount && waiting.add(request);
     }
 
     private synchronized void restoreRequests(List<PageRequest> requests) {
