@@ -8,6 +8,7 @@
 | Absolute changes were half their size on an old cut | The vendor had adjusted the history for a split that the cut's list lacks | The cut's mark has its units, so it must match the history's last closes. Otherwise the report is `incomplete`, and names `split_adjusted` and `--splits` | `differencesThatAreAdjustedForASplitAfterTheCutKeepTheCutsUnits` |
 | A night session's cut took that day's split as a return | Neither the log time nor the open dates tell whether the day had closed | The marks do: the row is dropped if they are closer to the previous one, summed over the holdings | `cutWithANightSessionUsesNoPriceOfThatSessionsDate` |
 | A 5% stock dividend of a proxy retired under version 2 was a loss | A split too small to show counted as another column's | `incomplete`, until one row of `--model` names the retired instrument's column | `smallSplitOfARetiredInstrumentNeedsItsColumn` |
+| Absolute changes doubled between a split's booking and its ex-date's close | `split_adjusted` `yes` was applied to a split that the vendor had not reached | `incomplete` if the mark shows the old units | `statedAdjustmentDoesNotCoverASplitThatThePricesPrecede` |
 
 The night session's expected failure in `MarketDataTest` asked the dates alone for the answer, which would also drop the close of an
 ordinary evening. Its replacement checks the figures of a report, beside `cutAtTheCloseUsesThatClose`.

@@ -4,19 +4,23 @@ import io.ruthven.client.CutLister;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.IdBlock;
+import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.risk.scenario.RetiredInstruments;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -67,14 +71,25 @@ public final class RetiredInstrumentFinder implements RetiredInstruments {
         Collections.reverse(recentCuts);
         searchCuts(recentCuts.stream().limit(RECENT_CUT_COUNT).toList(), isDecided);
         if (!isDecided.getAsBoolean()) {
-            searchCuts(
-                    selectSearchOrder(new CutLister(client)
-                            .streamCuts(Long.MAX_VALUE, true)
-                            .filter(cut -> cut.endOfDay() != null)
-                            .toList()),
-                    isDecided);
+            searchCuts(selectSearchOrder(listEndOfDayCuts()), isDecided);
         }
         return symbols.contains(symbol);
+    }
+
+    /** Returns the defined instruments whose symbol belonged to another instrument at an end of day from {@code firstDate} on. */
+    public Set<Integer> findIdsWithReusedSymbols(LocalDate firstDate) {
+        fetchRetiredIds();
+        if (retiredBlocks.isEmpty()) {
+            return Set.of();
+        }
+        listEndOfDayCuts().stream()
+                .filter(cut ->
+                        !Objects.requireNonNull(cut.endOfDay()).tradeDate().isBefore(firstDate))
+                .forEach(cut -> searchCut(cut.position()));
+        return client.listInstruments().join().value().stream()
+                .filter(instrument -> symbols.contains(instrument.symbol()))
+                .map(Instrument::id)
+                .collect(Collectors.toSet());
     }
 
     /** Returns the first of {@code newestFirst}, and then the others at halving intervals, since most instruments are in many cuts. */
@@ -86,6 +101,13 @@ public final class RetiredInstrumentFinder implements RetiredInstruments {
                         : -Integer.numberOfTrailingZeros(newestFirst.size() - 1 - index)))
                 .limit(MAX_SEARCHED_CUT_COUNT)
                 .map(newestFirst::get)
+                .toList();
+    }
+
+    private List<CutInfo> listEndOfDayCuts() {
+        return new CutLister(client)
+                .streamCuts(Long.MAX_VALUE, true)
+                .filter(cut -> cut.endOfDay() != null)
                 .toList();
     }
 

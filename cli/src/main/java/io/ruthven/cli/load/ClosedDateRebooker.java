@@ -2,6 +2,7 @@ package io.ruthven.cli.load;
 
 import io.ruthven.eod.BookingScanner;
 import io.ruthven.eod.JobContext;
+import io.ruthven.eod.RetiredInstrumentFinder;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Amendment;
@@ -14,6 +15,7 @@ import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
+import io.ruthven.protocol.command.IdBlock;
 import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.Reason;
@@ -34,6 +36,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -45,11 +48,19 @@ import java.util.stream.Stream;
  */
 final class ClosedDateRebooker implements CommandSpool.Visitor {
 
+    private static final String RETIREMENT_REMEDY =
+            "book the trade's profit at the settlement price as an adjustment to the account's CASH instrument";
+
     /** A trade's source and its ID under any open date. */
     private record Key(int source, String text) {
         /** Returns the key of the trade that was rebooked as {@code id}, if any was. */
         static Key ofRebooked(FillId id) {
             return new Key(id.source(), id.text());
+        }
+
+        /** Returns the same key for both identities of a rebooked trade. */
+        static Key ofEither(FillId id) {
+            return RebookedIds.getOriginalEpochDay(id) < id.getEpochDay() ? ofRebooked(id) : of(id);
         }
 
         static Key of(FillId id) {
@@ -62,6 +73,7 @@ final class ClosedDateRebooker implements CommandSpool.Visitor {
     private final CommandSubmitter submitter;
     private final String locationPrefix;
     private final LocalDate firstOpenDate;
+    private final IntPredicate isRetired;
 
     /** Empty from state machine version 3 on, which converts a rebooked trade itself. */
     private final Map<Integer, List<BookedAction<Split>>> splitsByInstrumentId;
@@ -73,6 +85,12 @@ final class ClosedDateRebooker implements CommandSpool.Visitor {
     private final Map<Long, Set<FillId>> openingIdsByRow = new HashMap<>();
 
     private final Map<Key, AppliedTrade> appliedTrades = new HashMap<>();
+
+    /** The applied trades that an applied cancel of the input leads to. */
+    private final Set<Key> cancelledTrades = new HashSet<>();
+
+    /** A row of a closed date that has resolved to one of these may mean the retired instrument with the same symbol. */
+    private final Set<Integer> ambiguousInstrumentIds = new HashSet<>();
 
     /** The trades of closed dates in the input that nothing prevents from being booked. */
     private final Set<FillId> rebookableIds = new HashSet<>();
@@ -90,6 +108,8 @@ final class ClosedDateRebooker implements CommandSpool.Visitor {
         JobContext context = scanner.context();
         LedgerSummary summary = context.readSummary();
         firstOpenDate = summary.firstOpenDate();
+        isRetired = IdBlock.toPredicate(
+                context.client().listRetiredInstruments().join().value());
         splitsByInstrumentId = stateMachineVersion >= 3
                 ? Map.of()
                 : context.client().listSplits().join().value().stream()
@@ -150,7 +170,12 @@ final class ClosedDateRebooker implements CommandSpool.Visitor {
 
     @Override
     public void onUnknownName(long lineNumber, Reason reason, String description) {
-        submitter.onUnknownName(lineNumber, reason, description);
+        submitter.onUnknownName(
+                lineNumber,
+                reason,
+                reason == Reason.UNKNOWN_INSTRUMENT
+                        ? description + "; if it is retired, " + RETIREMENT_REMEDY
+                        : description);
     }
 
     private static void forEachCommand(CheckedInput input, Consumer<List<Trade>> consumer) throws IOException {
@@ -190,6 +215,20 @@ final class ClosedDateRebooker implements CommandSpool.Visitor {
             }
         });
         openingIdsByRow.values().forEach(ids -> ids.removeIf(reversedIds::contains));
+        appliedTrades.values().stream()
+                .filter(applied -> applied.trade() instanceof Cancel)
+                .forEach(this::addCancelledTrades);
+        ambiguousInstrumentIds.addAll(
+                new RetiredInstrumentFinder(scanner.context().client()).findIdsWithReusedSymbols(firstDate));
+    }
+
+    private void addCancelledTrades(AppliedTrade cancel) {
+        AppliedTrade applied = cancel;
+        while (applied != null
+                && applied.trade() instanceof Amendment amendment
+                && cancelledTrades.add(Key.ofEither(amendment.originalId()))) {
+            applied = appliedTrades.get(Key.ofEither(amendment.originalId()));
+        }
     }
 
     /** The input may list a rebooked trade under both of its identities. */
@@ -213,6 +252,7 @@ final class ClosedDateRebooker implements CommandSpool.Visitor {
     /** Returns what the cluster would answer if it still had the identities, unless it has applied none of them. */
     private Optional<Result> findEarlierResult(List<Trade> trades) {
         Result result = null;
+        Reason reason = Reason.NONE;
         int appliedCount = 0;
         for (Trade trade : trades) {
             AppliedTrade applied = appliedTrades.get(Key.of(trade.id()));
@@ -221,7 +261,8 @@ final class ClosedDateRebooker implements CommandSpool.Visitor {
                     return Optional.of(Result.ofConflict(applied.position()));
                 }
                 appliedCount++;
-                result = Result.ofDuplicate(applied.position());
+                reason = cancelledTrades.contains(Key.of(trade.id())) ? Reason.CANCELLED : reason;
+                result = new Result(Status.DUPLICATE, applied.position(), reason);
             }
         }
         return Optional.ofNullable(
@@ -245,6 +286,14 @@ final class ClosedDateRebooker implements CommandSpool.Visitor {
             }
             FillId unitsId = getUnitsId(trade);
             Optional<Execution> execution = findExecution(trade).filter(unused -> isClosed(unitsId));
+            if (execution.isPresent() && isRetired.test(execution.get().instrumentId())) {
+                return Optional.of("its instrument is retired; " + RETIREMENT_REMEDY);
+            }
+            if (execution.isPresent()
+                    && ambiguousInstrumentIds.contains(execution.get().instrumentId())) {
+                return Optional.of(
+                        "its symbol also belonged to an instrument that has been retired since; book an adjustment");
+            }
             if (execution.isPresent() && precedesOpening(unitsId, execution.get())) {
                 return Optional.of("an opening position of a later date already stands for it");
             }

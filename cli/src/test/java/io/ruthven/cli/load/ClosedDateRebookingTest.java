@@ -225,6 +225,36 @@ class ClosedDateRebookingTest {
                 .containsExactly("15", "0");
     }
 
+    @Test
+    void reportsAFillThatReusesACancelledId() {
+        String fill = "2026-03-02,1,reused,1,1,100,10,,,\n";
+        String rows = fill + "2026-03-02,1,bust,,,,,cancel,reused,\n";
+        loadFills(rows).assertExitStatus(0);
+        runEndOfDay("2026-03-03");
+
+        loadFills(rows, OPTION).assertExitStatus(0);
+        assertThat(loadFills(rows + fill, OPTION).assertExitStatus(1).err()).contains("the fill is not booked");
+    }
+
+    @Test
+    void fillOfARetiredInstrumentIsNotBookedToTheNextOwnerOfItsSymbol() {
+        cluster.loadCsv(
+                        "expiries",
+                        "trade_date,booking_id,instrument_id,settlement_price,reason\n2026-03-02,E,2,10,expiry\n")
+                .assertExitStatus(0);
+        runEndOfDay("2026-03-03");
+        String row = "2026-03-02,1,late,1,OIL,4,9,,,\n";
+        assertThat(loadFills(row, OPTION).assertExitStatus(1).err()).contains("CASH instrument");
+        assertThat(loadFills(row.replace("OIL", "2"), OPTION)
+                        .assertExitStatus(1)
+                        .err())
+                .contains("CASH instrument");
+
+        cluster.loadCsv("instruments", "instrument_id,symbol,multiplier\n3,OIL,100\n")
+                .assertExitStatus(0);
+        assertThat(loadFills(row, OPTION).assertExitStatus(1).err()).contains("has been retired since");
+    }
+
     private CommandResult loadFills(String rows, Object... options) {
         return cluster.loadCsv("fills", HEADER + rows, options);
     }

@@ -102,6 +102,22 @@ class ValuationTest {
     }
 
     @Test
+    @Tag("known-issue")
+    void splitConvertsAnOlderRowOfMarksThatWereLoadedBeforeIt() {
+        loadCsv(
+                "marks",
+                "instrument_id,mark,date\n1,100,2026-03-02\n",
+                "--marks-version=last",
+                "--as-of=2026-03-03T10:00:00Z");
+        loadSplit("2026-03-03", 4);
+
+        String profit = getFirmFigure("profit");
+        assertThatThrownBy(() -> assertThat(profit).isEqualTo("0"))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("30000");
+    }
+
+    @Test
     void baselineIsNotReadFromAnotherCluster() throws IOException {
         endFirstDate();
         loadOpening();

@@ -94,6 +94,9 @@ public final class ScenarioSet {
                 && !Objects.equals(key.model().splitAdjusted(), false)) {
             requireCutUnits(key, mark);
         }
+        if (key.method() == Method.ABSOLUTE && Objects.equals(key.model().splitAdjusted(), true)) {
+            requireAdjustedForNewSplits(key, mark);
+        }
         BigDecimal factor = switch (key.method()) {
             case RELATIVE -> instrument.multiplier().multiply(mark);
             case ABSOLUTE -> instrument.multiplier();
@@ -168,6 +171,21 @@ public final class ScenarioSet {
             throw marketData.prices.createError(
                     "the price of " + dates.getLastDate() + " differs from the mark " + mark.toPlainString()
                             + ", so the history may be adjusted for a split after the cut; state split_adjusted no in --model, or list all splits in --splits, the later ones with cut_status later");
+        }
+    }
+
+    /** A vendor adjusts its history only on the ex-date, so {@code split_adjusted} yes may not hold yet for a later split. */
+    private void requireAdjustedForNewSplits(SeriesKey key, BigDecimal mark) {
+        double adjustedMark = mark.doubleValue() / computeLaterRatio(key);
+        double adjustedDistance = computeMarkDistance(new Holding(key, adjustedMark), dates.getLastDate());
+        for (SplitHistory.Entry split : key.splits().entries()) {
+            if (!marketData.prices.hasRowAfter(split.exDate().minusDays(1))
+                    && computeMarkDistance(new Holding(key, adjustedMark * split.getRatio()), dates.getLastDate())
+                            < Math.min(adjustedDistance, MAX_RELATED_MARK_DISTANCE)) {
+                throw marketData.prices.createError("the mark " + mark.toPlainString() + " shows that the price of "
+                        + dates.getLastDate() + " is not adjusted for " + split.describeSplit()
+                        + " yet; adjust the prices, or state split_adjusted no in --model");
+            }
         }
     }
 

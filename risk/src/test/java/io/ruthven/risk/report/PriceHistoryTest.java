@@ -132,6 +132,14 @@ class PriceHistoryTest {
     }
 
     @Test
+    void statedAdjustmentDoesNotCoverASplitThatThePricesPrecede() throws IOException {
+        splits = new SplitHistory(true, List.of(new SplitHistory.Entry(1, LocalDate.of(2024, 1, 5), 2, 1)));
+        String model = "symbol,price_change,split_adjusted\nA,absolute,yes\n";
+        assertIncomplete("date,A\n2024-01-02,204\n2024-01-03,200\n2024-01-04,200\n", model, "is not adjusted");
+        assertScenarios("date,A\n2024-01-02,102\n2024-01-03,100\n2024-01-04,100\n", model, -2, 0);
+    }
+
+    @Test
     void cutAtTheCloseUsesThatClose() throws IOException {
         assertScenarios("date,A\n2024-01-02,125\n2024-01-03,125\n2024-01-04,125\n2024-01-05,100.1\n", null, 0, -19.92);
     }
