@@ -7,4 +7,8 @@ preceded its fill of 100 and stayed pending. The remedy, a correction to 50, mad
 after it. That is the result of the same amendments after their fill. Never comparing with a correction would ignore the
 ordinary cancel of a corrected fill.
 
-**Cost.** A full cancel that overtakes both its fill and the correction, and names the fill, stays in `pending list`.
+**A gap in the first fix.** A model tester of it loaded a file with the fill, the cancel and the correction twice. The rejection had left
+the identity free, so the resent cancel followed the correction: 0 with exit status 0. The history now records the position of such a
+rejection, and a resend counts from there. Accepting only a cancel that names the correction would refuse the venues that always name the fill.
+
+**Cost.** A full cancel that overtakes the correction, and names the fill, stays in `pending list` or is rejected until it is sent without a quantity.

@@ -80,6 +80,31 @@ class PendingAmendmentTest {
         state.requireApplied(createCancel("x", "n1000"));
     }
 
+    @Test
+    void resentPartialCancelDoesNotMatchTheCorrectionAfterItsRejection() {
+        long fillPosition = state.requireApplied(FILL);
+        state.requireRejected(PARTIAL_CANCEL, Reason.ORIGINAL_MISMATCH, fillPosition);
+        state.requireApplied(CORRECTION);
+        state.restartMachine(1);
+
+        state.requireRejected(PARTIAL_CANCEL, Reason.ORIGINAL_MISMATCH, fillPosition);
+        state.assertCutIsRebuiltExactly();
+        state.requireApplied(createCancel("x", "a"));
+    }
+
+    @Test
+    void repairedCancelMatchesACorrectionBeforeItsRejection() {
+        long fillPosition = state.requireApplied(FILL);
+        state.requireApplied(CORRECTION);
+        state.requireRejected(
+                new Cancel(createId("x"), FILL.id(), 0, 0, false, BigDecimal.ONE),
+                Reason.ORIGINAL_MISMATCH,
+                fillPosition);
+
+        state.requireApplied(PARTIAL_CANCEL);
+        assertThat(state.getNonZeroRows()).isEmpty();
+    }
+
     private static Cancel createQuantityCancel(String originalText) {
         return new Cancel(createId("x"), createId(originalText), 0, 0, false, BigDecimal.valueOf(50));
     }

@@ -137,7 +137,10 @@ final class TradeRules {
         }
         context.rejectIfClosed(parent.rootId());
         Chain chain = chains.getChain(parent.rootId());
-        if (!chain.acceptsAmendment(amendment, correction -> true)) {
+        if (!acceptsAmendment(chain, amendment)) {
+            if (amendment instanceof Cancel cancel && cancel.quantity().signum() != 0) {
+                chains.recordMismatch(cancel.id(), context.getPosition());
+            }
             throw new RejectionException(Reason.ORIGINAL_MISMATCH, chain.getRootPosition());
         }
         Execution previous = chain.getContents();
@@ -261,7 +264,7 @@ final class TradeRules {
             Chain chain, Trade arrived, Queue<Amendment> attachable, Set<Amendment> waitingCancels) {
         boolean hasAttached = false;
         for (Amendment amendment = attachable.poll(); amendment != null; amendment = attachable.poll()) {
-            if (acceptsPending(chain, amendment) && tryStageOnTimeline(chain, amendment, arrived)) {
+            if (acceptsAmendment(chain, amendment) && tryStageOnTimeline(chain, amendment, arrived)) {
                 hasAttached = true;
                 hasAttachedPending = true;
                 pending = pending.withoutAmendment(amendment);
@@ -275,19 +278,27 @@ final class TradeRules {
     }
 
     /** A partial cancel is followed by a correction to the remaining quantity, which may equal the cancelled one. */
-    private boolean acceptsPending(Chain chain, Amendment amendment) {
+    private boolean acceptsAmendment(Chain chain, Amendment amendment) {
         return chain.acceptsAmendment(
                 amendment,
                 correction -> correction.id().equals(amendment.originalId()) || isLoggedBefore(correction, amendment));
     }
 
-    private boolean isLoggedBefore(Correction correction, Amendment pendingAmendment) {
+    /** A resend of a rejected cancel counts from that rejection. */
+    private boolean isLoggedBefore(Correction correction, Amendment cancel) {
+        Long cancelPosition = chains.findMismatchPosition(cancel.id());
+        if (cancelPosition == null) {
+            PendingAmendment logged = pending.findAmendment(cancel.id());
+            if (logged == null) {
+                return true;
+            }
+            cancelPosition = logged.position();
+        }
         HistoryEntry entry =
                 context.catalogs().getClosedDates().isClosed(correction.id().getEpochDay())
                         ? null
                         : context.recorder().findBooking(correction.id());
-        PendingAmendment logged = pending.findAmendment(pendingAmendment.id());
-        return entry != null && logged != null && entry.position() < logged.position();
+        return entry != null && entry.position() < cancelPosition;
     }
 
     private boolean tryStageOnTimeline(Chain chain, Amendment amendment, Trade arrived) {
@@ -384,7 +395,7 @@ final class TradeRules {
         Queue<Amendment> attachable = context.isVersion1() ? new ArrayDeque<>() : new PriorityQueue<>(DATE_ORDER);
         attachable.addAll(pending.getAmendmentsOf(arrived.id()));
         for (Amendment amendment = attachable.poll(); amendment != null; amendment = attachable.poll()) {
-            if (acceptsPending(chain, amendment)) {
+            if (acceptsAmendment(chain, amendment)) {
                 Execution previous = chain.getContents();
                 pending = pending.withoutAmendment(amendment);
                 changedOriginalIds.add(amendment.originalId());
