@@ -10,5 +10,9 @@ date's positions. A correction of a fill that version 1 or 2 had cancelled under
 the revisions would not do: one revision can cover several pending amendments. Refusing a backdated amendment would also need the
 dates, or else refuse ordinary ones.
 
-**Cost.** One history read per revision on the sequencer, at the first amendment of such a chain after the upgrade, and only if it is
+**A regression of the first fix.** It opened the paced cursor of exports for each revision. A model tester cancelled 2,000 corrected fills after
+an upgrade, and saw 5 and 11 elections. A correction whose own entry replaces the previous revision's contents now needs only a
+lookup, and other revisions use an unpaced cursor. Test: `chainThatVersion2CorrectedInOrderNeedsNoScan`.
+
+**Cost.** At most one history read per revision on the sequencer, at the first amendment of such a chain after the upgrade, and only if it is
 cancelled or its source has a later date. A date that the earlier version itself recorded wrongly keeps that error.

@@ -10,6 +10,6 @@ Model testers listed these as suspected wrong figures, without showing them.
 | A second expiry delivers unconverted units | Reproduced and fixed: `bug-split-units.md` |
 | An amendment before the scanned range gives its descendants the wrong units | Reproduced and fixed: `bug-split-units.md` |
 | An amendment without changes does not prevent a retirement | Happens, and changes no figure: `bug-amendment-arrival-order.md` |
-| A deposed leader gives a duplicate an old reason | Reproduced and fixed: `` |
+| A deposed leader gives a duplicate an old reason | Reproduced and fixed: `bug-isolated-leader-answers-retry.md` |
 
 The other leads under load end in an error, a refusal or a null, and none suggests a wrong figure.

@@ -9,19 +9,14 @@ import static io.ruthven.state.Commands.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.ByteWriter;
-import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.history.EncodedChanges;
 import io.ruthven.protocol.history.HistoryEntry;
-import io.ruthven.state.history.FillHistory;
-import io.ruthven.state.history.HistoryCursor;
 import io.ruthven.state.history.HistoryRecord;
-import io.ruthven.state.history.InMemoryFillHistory;
 import java.lang.management.ManagementFactory;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -35,16 +30,8 @@ class SplitHeapTest {
 
     @Test
     void scanRetainsNoAmendmentOfAnotherInstrument() {
-        FillHistory records = new InMemoryFillHistory();
-        List<HistoryCursor> cursors = List.of(this::generateRecord);
-        FillHistory history = (FillHistory) Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {FillHistory.class},
-                (proxy, method, arguments) ->
-                        method.getName().equals("openParallelCursors") ? cursors : method.invoke(records, arguments));
         StateFixture state = new StateFixture();
-        state.machine =
-                StateFixture.restoreMachine(state.checkpoints.get(state.requireApplied(new Checkpoint())), history, 1);
+        state.replaceCursors(() -> this::generateRecord);
 
         state.requireApplied(
                 createFill("today", "1", "1"), new Split(createBackOfficeId("split"), STOCK, 2, 1, "2 for 1"));

@@ -41,6 +41,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -49,6 +50,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** A synchronous state machine with the reference data of {@link Commands}, which keeps its cuts and checkpoints. */
@@ -147,6 +149,19 @@ final class StateFixture implements StateListener {
         machine.getStoredCatalog().attachFile(catalog);
         machine.getCheckpoints().getFileList().attachFile(fileList);
         machine.setListener(this);
+    }
+
+    /** Restarts with a history whose cursors, which are slow on disk, come from {@code cursors}. */
+    void replaceCursors(Supplier<HistoryCursor> cursors) {
+        FillHistory replaced = (FillHistory) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {FillHistory.class},
+                (proxy, method, arguments) -> switch (method.getName()) {
+                    case "openCursor" -> cursors.get();
+                    case "openParallelCursors" -> List.of(cursors.get());
+                    default -> method.invoke(history, arguments);
+                });
+        machine = restoreMachine(checkpoints.get(requireApplied(new Checkpoint())), replaced, 1);
     }
 
     List<Long> listRetainedCheckpoints() {

@@ -271,6 +271,23 @@ class TradeDateRulesTest {
         assertThat(state.getNonZeroRows()).isEmpty();
     }
 
+    @Test
+    void chainThatVersion2CorrectedInOrderNeedsNoScan() {
+        StateFixture upgraded = new StateFixture(2);
+        upgraded.requireApplied(
+                createFill("a", "100", "1"),
+                createCorrection("first", "a", "70", "1"),
+                new Correction(createId(1, "second"), createId("first"), IN_ACCOUNT_2),
+                createGenesis(3));
+        upgraded.replaceCursors(() -> {
+            throw new AssertionError("apply opened a cursor");
+        });
+
+        upgraded.requireApplied(createCancel("x", "a"));
+
+        assertThat(upgraded.getRowsOfDate(0)).isEmpty();
+    }
+
     private static OpeningPosition createOpening(int accountId, int dayOffset) {
         return new OpeningPosition(
                 createBackOfficeId(dayOffset, "opening"),

@@ -101,6 +101,10 @@ final class Chain {
         return root.id();
     }
 
+    Execution getFirstContents() {
+        return root.execution();
+    }
+
     long getRootPosition() {
         return rootPosition;
     }

@@ -1,14 +1,19 @@
 package io.ruthven.state.booking;
 
 import io.ruthven.protocol.command.Amendment;
+import io.ruthven.protocol.command.Correction;
+import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.history.HistoryEntry;
+import io.ruthven.protocol.history.RowChange;
 import io.ruthven.state.history.HistoryCursor;
 import io.ruthven.state.history.HistoryRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Recovers the steps of a chain that was last amended before version 3, from the log positions of its revisions. */
 final class RecordedSteps {
@@ -23,29 +28,54 @@ final class RecordedSteps {
                         .allMatch(epochDay -> epochDay <= rootId.getEpochDay())) {
             return steps;
         }
+        Execution previous = chain.getFirstContents();
         for (int revision = 1; revision <= chain.getStoredRevision(); revision++) {
             long position = context.recorder().getChainPosition(rootId, revision);
-            steps.addAll(readPosition(context.history().openCursor(position, position), rootId));
+            Chain.State state =
+                    Objects.requireNonNull(context.recorder().findChain(rootId, revision, Chain.State::decode));
+            Correction winner = state.winner();
+            if (winner != null && replacesDirectly(context, winner, previous, position)) {
+                steps.add(new ChainTimeline.Step(winner, state.winnerDepth()));
+            } else {
+                steps.addAll(readPosition(context.history().openParallelCursors(position, position), rootId));
+            }
+            previous = winner == null ? previous : winner.execution();
         }
         return steps;
     }
 
+    /** Returns whether {@code winner} made the only change of its revision, which saves a scan on the sequencer. */
+    private static boolean replacesDirectly(
+            BookingContext context, Correction winner, Execution previous, long position) {
+        HistoryEntry entry = context.recorder().findBooking(winner.id());
+        Instrument instrument = context.catalogs().getReference().findInstrument(previous.instrumentId());
+        return entry != null
+                && entry.position() == position
+                && instrument != null
+                && entry.changes()
+                                .indexOf(RowChange.ofExecution(previous, instrument.multiplier())
+                                        .negate())
+                        == 0;
+    }
+
     /** The links come from the cursor, because no lookup finds those of closed dates. */
-    private static List<ChainTimeline.Step> readPosition(HistoryCursor cursor, FillId rootId) {
+    private static List<ChainTimeline.Step> readPosition(List<HistoryCursor> cursors, FillId rootId) {
         Map<FillId, Amendment> amendments = new HashMap<>();
         List<ChainTimeline.Step> steps = new ArrayList<>();
-        for (HistoryRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
-            HistoryEntry entry = HistoryRecorder.decodeEntry(record);
-            if (entry == null) {
-                ChainStore.readLink(record, (id, link) -> {
-                    Amendment amendment = amendments.get(id);
-                    if (amendment != null && link.rootId().equals(rootId)) {
-                        steps.add(new ChainTimeline.Step(amendment, link.depth()));
-                    }
-                });
-            } else if (entry.command() instanceof Amendment amendment
-                    && !entry.changes().isEmpty()) {
-                amendments.put(amendment.id(), amendment);
+        for (HistoryCursor cursor : cursors) {
+            for (HistoryRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
+                HistoryEntry entry = HistoryRecorder.decodeEntry(record);
+                if (entry == null) {
+                    ChainStore.readLink(record, (id, link) -> {
+                        Amendment amendment = amendments.get(id);
+                        if (amendment != null && link.rootId().equals(rootId)) {
+                            steps.add(new ChainTimeline.Step(amendment, link.depth()));
+                        }
+                    });
+                } else if (entry.command() instanceof Amendment amendment
+                        && !entry.changes().isEmpty()) {
+                    amendments.put(amendment.id(), amendment);
+                }
             }
         }
         return steps;
