@@ -87,9 +87,9 @@ public record CutLister(RuthvenClient client, Awaiter awaiter) {
         }
     }
 
-    /** Returns the newest retained end-of-day cut of {@code tradeDate}. */
-    public Optional<CutInfo> findEndOfDay(LocalDate tradeDate) {
-        return streamCuts(Long.MAX_VALUE, true)
+    /** Returns the first retained end-of-day cut of {@code tradeDate}. */
+    public Optional<CutInfo> findFirstEndOfDay(LocalDate tradeDate) {
+        return streamCuts(0, false)
                 .filter(cut ->
                         cut.endOfDay() != null && cut.endOfDay().tradeDate().equals(tradeDate))
                 .findFirst();

@@ -48,7 +48,7 @@ public final class HistoryCommand {
             @Option(
                     names = "--through-date",
                     paramLabel = "DATE",
-                    description = "Delete up to the end-of-day cut of this trade date.")
+                    description = "Delete up to the first retained end-of-day cut of this trade date.")
             @Nullable
             LocalDate tradeDate;
 
@@ -80,8 +80,9 @@ public final class HistoryCommand {
             return printCommandResult(describeHistory(client), result);
         }
 
+        /** A restatement lies after commands that may be unarchived, or belong to later trade dates. */
         private static long findEndOfDayPosition(CutLister cuts, LocalDate tradeDate) {
-            return cuts.findEndOfDay(tradeDate)
+            return cuts.findFirstEndOfDay(tradeDate)
                     .orElseThrow(() -> new CommandFailedException(
                             "trade date " + tradeDate + " has no retained end-of-day cut; use --through-position"))
                     .position();

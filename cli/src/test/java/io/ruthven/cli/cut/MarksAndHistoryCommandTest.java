@@ -85,6 +85,10 @@ class MarksAndHistoryCommandTest {
                         "eod", "--trade-date", "2020-03-02", "--output-directory", directory.resolve("eod"))
                 .get("position");
 
+        // The restated cut lies beyond the archived position.
+        cluster.runJson(
+                "eod", "--trade-date", "2020-03-02", "--output-directory", directory.resolve("eod"), "--restate");
+
         cluster.runCommand("history", "delete", "--through-date", "2020-03-02").assertExitStatus(1);
         assertThat(cluster.runJson("history", "show").get("oldest_position").asLong())
                 .isZero();
