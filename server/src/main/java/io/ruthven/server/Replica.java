@@ -152,6 +152,11 @@ public final class Replica {
         sequencer.setMemoryLow(isLow);
     }
 
+    /** Returns the size of the rows of a cut. Thread-safe. */
+    public long getNextCutBytes() {
+        return sequencer.getNextCutBytes();
+    }
+
     /** Makes a rebuild of an old cut fail unless {@code hasFreeBytes} accepts the heap that it needs. */
     public void setHeapCheck(LongPredicate hasFreeBytes) {
         sequencer.getStore().setHeapCheck(hasFreeBytes);

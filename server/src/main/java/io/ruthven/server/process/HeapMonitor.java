@@ -31,27 +31,34 @@ final class HeapMonitor {
     /** An allocation of this share of the heap fits in that rest, so an end of day can rebuild a small cut at the limit. */
     private static final double RESERVED_FRACTION = 0.05;
 
+    /** A cut of this share of the heap fits in that rest. A larger one lowers the limit by the excess. */
+    private static final double RESERVED_CUT_FRACTION = 0.12;
+
     private final Heap heap;
-    private final long limitBytes;
+    private final LongSupplier limit;
     private final Consumer<Boolean> onMemoryLow;
     private @Nullable Future<?> collection;
     private long collectionDelayNs;
     private boolean isLow;
 
-    HeapMonitor(Heap heap, long limitBytes, Consumer<Boolean> onMemoryLow) {
+    HeapMonitor(Heap heap, LongSupplier limit, Consumer<Boolean> onMemoryLow) {
         this.heap = heap;
-        this.limitBytes = limitBytes;
+        this.limit = limit;
         this.onMemoryLow = onMemoryLow;
     }
 
-    static void startMonitor(Platform platform, long pretouchBytes, Consumer<Boolean> onMemoryLow) {
+    static void startMonitor(
+            Platform platform, long pretouchBytes, LongSupplier nextCutBytes, Consumer<Boolean> onMemoryLow) {
         EventLoop loop = platform.startEventLoop("heap-monitor", 0);
         loop.execute(() -> {
             Heap heap = new Heap(
                     HeapMonitor::getUsedBytes,
                     HeapTuning.startThreads(platform, pretouchBytes),
                     () -> CompletableFuture.runAsync(System::gc));
-            new HeapMonitor(heap, computeLimitBytes(Runtime.getRuntime().maxMemory()), onMemoryLow)
+            new HeapMonitor(
+                            heap,
+                            () -> computeLimitBytes(Runtime.getRuntime().maxMemory(), nextCutBytes.getAsLong()),
+                            onMemoryLow)
                     .samplePeriodically(loop);
         });
     }
@@ -67,6 +74,7 @@ final class HeapMonitor {
             collection = null;
             collectionDelayNs = COLLECTION_INTERVAL_NS;
         }
+        long limitBytes = limit.getAsLong();
         long freeBytes = limitBytes - heap.retainedBytes.getAsLong();
         boolean isAboveLimit = heap.usedBytes.getAsLong() > limitBytes;
         if (isLow != (freeBytes < 0 || (isAboveLimit && (isLow || hasCollected)))) {
@@ -84,9 +92,11 @@ final class HeapMonitor {
         return intervalNs;
     }
 
-    /** Returns the heap usage above which fills are refused. */
-    static long computeLimitBytes(long maxHeapBytes) {
-        return (long) (MAX_USED_FRACTION * maxHeapBytes) - Math.min(maxHeapBytes / 10, MAX_IN_FLIGHT_BYTES);
+    /** Returns the heap usage above which fills are refused, so that a cut of {@code cutBytes} still fits. */
+    static long computeLimitBytes(long maxHeapBytes, long cutBytes) {
+        return (long) (MAX_USED_FRACTION * maxHeapBytes)
+                - Math.min(maxHeapBytes / 10, MAX_IN_FLIGHT_BYTES)
+                - Math.max(0, cutBytes - (long) (RESERVED_CUT_FRACTION * maxHeapBytes));
     }
 
     /** Returns whether {@code byteCount} more bytes can be allocated without stopping fills. May block for a collection. */
@@ -103,7 +113,7 @@ final class HeapMonitor {
 
     private static boolean fitsBelowLimit(long byteCount) {
         return getUsedBytes() + byteCount
-                <= computeLimitBytes(Runtime.getRuntime().maxMemory());
+                <= computeLimitBytes(Runtime.getRuntime().maxMemory(), 0);
     }
 
     static long getUsedBytes() {

@@ -110,6 +110,7 @@ public final class Sequencer {
     private volatile ReplicaActivity activity = ReplicaActivity.STARTING;
     private volatile ClockStatus clockStatus = new ClockStatus(0, 0);
     private volatile boolean isMemoryLow;
+    private volatile long nextCutBytes;
 
     public Sequencer(Environment environment) {
         this.environment = environment;
@@ -235,6 +236,11 @@ public final class Sequencer {
         isMemoryLow = isLow;
     }
 
+    /** Returns the size of the rows of a cut, as of the last tick. Thread-safe. */
+    public long getNextCutBytes() {
+        return nextCutBytes;
+    }
+
     public ConnectionHandler acceptPeer(int peerId, Connection connection) {
         return role.getLink(peerId).acceptConnection(connection);
     }
@@ -302,6 +308,7 @@ public final class Sequencer {
                 isVersion2Active,
                 admission.advanceWaits(environment.settings.raft().getTickIntervalNs()),
                 internalCommands);
+        nextCutBytes = applier.isLoaded() ? applier.getState().getPositions().getEncodedBytes() : 0;
         activity = new ReplicaActivity(
                 raft.isServing(),
                 raft.isLeader(),

@@ -19,7 +19,7 @@ class HeapMonitorTest {
     private final CompletableFuture<Void> collection = new CompletableFuture<>();
     private final HeapMonitor monitor = new HeapMonitor(
             new HeapMonitor.Heap(() -> usedBytes + youngBytes, () -> usedBytes, () -> collection),
-            LIMIT_BYTES,
+            () -> LIMIT_BYTES,
             reports::add);
 
     @ParameterizedTest
@@ -37,8 +37,23 @@ class HeapMonitorTest {
 
     @Test
     void limitLeavesRoomForAdmittedFillsAndAnEndOfDay() {
-        assertThat(HeapMonitor.computeLimitBytes(1000L << 20)).isEqualTo(700L << 20);
-        assertThat(HeapMonitor.computeLimitBytes(20_000L << 20)).isEqualTo(15_552L << 20);
+        assertThat(HeapMonitor.computeLimitBytes(1000L << 20, 0)).isEqualTo(700L << 20);
+        assertThat(HeapMonitor.computeLimitBytes(20_000L << 20, 0)).isEqualTo(15_552L << 20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.1, 0.26, 0.45})
+    void stopsFillsWhileACutOfAllRowsStillFits(double cutBytesPerHeapByte) {
+        long maxHeapBytes = 24L << 30;
+        HeapMonitor rowMonitor = new HeapMonitor(
+                new HeapMonitor.Heap(() -> usedBytes, () -> usedBytes, () -> collection),
+                () -> HeapMonitor.computeLimitBytes(maxHeapBytes, (long) (usedBytes * cutBytesPerHeapByte)),
+                reports::add);
+        while (reports.isEmpty()) {
+            usedBytes += 16 << 20;
+            rowMonitor.takeSample();
+        }
+        assertThat(usedBytes * (1 + cutBytesPerHeapByte) / maxHeapBytes).isBetween(0.85, 0.92);
     }
 
     @Test

@@ -71,6 +71,11 @@ final class Page {
                 <= base + BYTES;
     }
 
+    /** Returns the bytes of all rows' fields. */
+    static int getFieldsLength(byte[] slab, int base) {
+        return getFieldsOffset(slab, base, ROW_CAPACITY) - base - FIELDS_START;
+    }
+
     static boolean startsAccount(byte[] slab, int base, int slot) {
         return RowFormat.startsAccount(getDescriptor(slab, base, slot));
     }

@@ -45,6 +45,15 @@ public final class PositionStore {
         CheckpointRows.read(input, this);
     }
 
+    /** Returns the approximate size of the rows in a cut, without the deltas that are still queued. Thread-safe. */
+    public long getEncodedBytes() {
+        long byteCount = 0;
+        for (Shard shard : shards) {
+            byteCount += shard.getEncodedBytes();
+        }
+        return byteCount;
+    }
+
     /** Sets what {@link #checkGrowth} passes the row count to. It may throw to end a load or a replay. */
     public void setGrowthCheck(LongConsumer check) {
         growthCheck = check;

@@ -1,6 +1,7 @@
 package io.ruthven.state.position;
 
 import io.ruthven.protocol.cut.RowBatch;
+import io.ruthven.protocol.cut.RowFormat;
 import io.ruthven.protocol.cut.RowKey;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,9 @@ final class PositionTable {
     private int pageCount;
     private int rowCount;
 
+    /** Leaves out the account ID that the first row of each page repeats. */
+    private long fieldBytes;
+
     PositionTable() {
         createFirstPage();
     }
@@ -50,6 +54,7 @@ final class PositionTable {
         directoryCount = 1;
         pageCount = 1;
         rowCount = 0;
+        fieldBytes = 0;
         int pageId = pool.allocatePage();
         Page.clear(pool.getSlab(pageId), Page.getBase(pageId));
         directories[0].insertPage(0, 0, pageId, pool.getEpoch(), 0);
@@ -121,14 +126,23 @@ final class PositionTable {
             return addDelta(deltas, deltaOffset);
         }
         if (isNewRow) {
+            int oldLength = Page.getFieldsLength(slab, base);
             Page.insertRow(slab, base, slot, directory.rowCounts[pageIndex]++, key);
+            fieldBytes += Page.getFieldsLength(slab, base) - oldLength;
         }
         updateRow(slab, base, slot, deltas, deltaOffset);
         return isNewRow;
     }
 
-    private static void updateRow(byte[] slab, int base, int slot, long[] deltas, int deltaOffset) {
+    /** Returns the approximate size of these rows in a cut. */
+    long getEncodedBytes() {
+        return fieldBytes + (long) rowCount * RowFormat.DESCRIPTOR_BYTES;
+    }
+
+    private void updateRow(byte[] slab, int base, int slot, long[] deltas, int deltaOffset) {
+        int oldLength = Page.getFieldsLength(slab, base);
         Page.addToRow(slab, base, slot, deltas[deltaOffset + 2], deltas[deltaOffset + 3], deltas[deltaOffset + 4]);
+        fieldBytes += Page.getFieldsLength(slab, base) - oldLength;
         Page.extendDates(slab, base, slot, deltas[deltaOffset + 1]);
     }
 
@@ -154,10 +168,13 @@ final class PositionTable {
             removeRow(key);
             return;
         }
+        int oldLength = Page.getFieldsLength(slab, base);
         Page.removeRow(slab, base, slot, directory.rowCounts[pageIndex]--);
+        fieldBytes += Page.getFieldsLength(slab, base) - oldLength;
         int remainingCount = directory.rowCounts[pageIndex];
         if (remainingCount < MIN_PAGE_ROW_COUNT && pageCount > 1) {
             long[] remainingRows = readAsDeltas(slab, base, remainingCount);
+            fieldBytes -= Page.getFieldsLength(slab, base);
             removePage(directoryIndex, pageIndex);
             for (int offset = 0; offset < remainingRows.length; offset += DELTA_LENGTH) {
                 addDelta(remainingRows, offset);

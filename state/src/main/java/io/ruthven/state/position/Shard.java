@@ -47,6 +47,7 @@ final class Shard {
     private volatile long publishedCount;
     private volatile long consumedCount;
     private volatile boolean hasOpenSnapshot;
+    private volatile long encodedBytes;
 
     /** {@code onBatchFull} must call {@link #publishBatch}, and see to it that {@link #scheduleWorker} is called. */
     Shard(PositionSettings settings, Executor workers, Runnable onBatchFull) {
@@ -137,6 +138,11 @@ final class Shard {
         }
     }
 
+    /** Thread-safe. Leaves out the queued deltas. */
+    long getEncodedBytes() {
+        return encodedBytes;
+    }
+
     private void drainOnWorker() {
         do {
             while (hasWork()) {
@@ -164,6 +170,7 @@ final class Shard {
             }
             applyDeltas(endCount);
             hasOpenSnapshot = table.getPool().hasPins();
+            encodedBytes = table.getEncodedBytes();
         } finally {
             consumerLock.unlock();
         }

@@ -3,6 +3,7 @@ package io.ruthven.state.position;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
@@ -39,6 +40,33 @@ class PositionStoreTest {
 
     private final Random random = new Random(1);
     private final NavigableMap<Long, Balance> model = new TreeMap<>();
+
+    @Test
+    void tracksTheSizeOfItsRowsInACut() {
+        PositionStore store = new PositionStore(PositionSettings.createSmall(2), Runnable::run);
+        for (int round = 0; round < 8; round++) {
+            for (int index = 0; index < 20_000; index++) {
+                store.addDelta(
+                        1 + random.nextInt(100),
+                        1 + random.nextInt(300),
+                        1,
+                        random.nextInt(100),
+                        round % 2,
+                        1L << (7 * round));
+            }
+            for (int instrumentId = 1; instrumentId <= round * 40; instrumentId++) {
+                for (int accountId = 1; accountId <= 100; accountId++) {
+                    store.addDelta(accountId, instrumentId, 1, 1, 0, 0);
+                }
+                store.removeRows(instrumentId, IntStream.rangeClosed(1, 100).toArray());
+            }
+            try (PositionSnapshot snapshot = store.takeSnapshot().join()) {
+                ByteWriter encoded = new ByteWriter();
+                snapshot.encodeRows(0, (int) snapshot.getRowCount(), encoded);
+                assertThat(store.getEncodedBytes()).isCloseTo(encoded.getLength(), withinPercentage(3));
+            }
+        }
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 5})
