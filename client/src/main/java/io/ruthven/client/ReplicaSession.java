@@ -79,7 +79,13 @@ final class ReplicaSession implements RequestConnection.Observer {
         return notice.leaderId();
     }
 
+    /** A notice of an old term may have been followed by others that still queue on a slow link. */
     boolean isSlow() {
+        for (ReplicaSession other : cluster.getSessions()) {
+            if (other.isLeader() && other.getTerm() > getTerm() && isServing()) {
+                return true;
+            }
+        }
         return notice.isSlow();
     }
 

@@ -102,6 +102,14 @@ final class RaftContext {
         unansweredSinceNs[slot] = isUnanswered ? Math.min(unansweredSinceNs[slot], runningTimeNs) : Long.MAX_VALUE;
     }
 
+    /** Counts the longest extension of the election timeout as elapsed, for as long as {@code slot} is unanswered. */
+    void skipTimeoutExtension(int slot) {
+        long extensionNs = Math.max(0, settings.quorumTimeoutNs() - settings.electionTimeoutNs());
+        if (getUnansweredNs(slot) > 0) {
+            unansweredSinceNs[slot] = Math.min(unansweredSinceNs[slot], runningTimeNs - extensionNs);
+        }
+    }
+
     /**
      * Returns for how long the leader in {@code slot} has heard no majority, or 0. Only this voter's running time counts,
      * so a stall of the followers does not count against their leader.

@@ -88,6 +88,11 @@ public final class RaftNode implements ReplicatedLog {
         context.setUnanswered(voters.getSlot(peerId), isUnanswered);
     }
 
+    /** Reports that a peer's messages queue in the network. That is no stall, so an unanswered leader gets no extended timeout. */
+    public void onPeerSaturated(int peerId) {
+        context.skipTimeoutExtension(voters.getSlot(peerId));
+    }
+
     /** Returns whether this voter leads and no longer hears a majority. The host tells the peers of each change at once. */
     public boolean isUnansweredLeader() {
         return context.getRole() instanceof Leader leader && leader.isUnanswered();

@@ -31,6 +31,7 @@ final class HealthMonitor {
     private @Nullable Failure followerRefusal;
     private Condition slowness = Condition.HEALTHY;
     private boolean isCpuContended;
+    private boolean isOwnLinkDelayed;
     private long nextTransferNs;
     private long nextLinkTransferNs;
     private int transferCount;
@@ -57,7 +58,9 @@ final class HealthMonitor {
 
     /** Returns whether readers should prefer other replicas. That costs little, so one long delay suffices. */
     boolean isSlow() {
-        return slowness != Condition.HEALTHY || peers.getSlownessDetector().hasRecentDelay();
+        return slowness != Condition.HEALTHY
+                || isOwnLinkDelayed
+                || peers.getSlownessDetector().hasRecentDelay();
     }
 
     /** Must be called once per tick interval. */
@@ -67,6 +70,7 @@ final class HealthMonitor {
         }
         publishSlowness(peers.getSlownessDetector().getSlowness());
         publishContention(hasFewCores && peers.getSlownessDetector().isCpuContended());
+        isOwnLinkDelayed = peers.areAllLinksDelayed();
         HealthAssessment assessment = peers.assessHealth();
         raft.setSlow(
                 ownId, slowness != Condition.HEALTHY || assessment.getTopology().refusesConnections(ownId));

@@ -41,6 +41,11 @@ final class PeerLink implements DialHandler {
     /** A leader whose statuses arrive at under half their rate, until this many are late, counts as silent. */
     private static final int MAX_LATE_STATUS_COUNT = 10;
 
+    private static final long MAX_ROUND_TRIP_MS = 150;
+
+    /** Outlasts most stalls that an extended election timeout is meant for. */
+    private static final int MIN_SATURATED_TICKS = 7;
+
     /** A leader admits nothing while the target of a transfer catches up. */
     private static final long MAX_SUCCESSOR_LAG_MS = 500;
 
@@ -77,6 +82,7 @@ final class PeerLink implements DialHandler {
 
     private int silentTickCount;
     private int lateStatusCount;
+    private int delayedTickCount;
     private String lastCloseReason = "";
 
     PeerLink(
@@ -120,6 +126,11 @@ final class PeerLink implements DialHandler {
                 peerStatus.monotonicNs() + waitNs);
     }
 
+    boolean isDelayed() {
+        LinkStatus link = measureLink();
+        return link != null && link.roundTripMs() > MAX_ROUND_TRIP_MS;
+    }
+
     /** Returns the highest state machine version that the connected incarnation accepts, or 1 if none is connected. */
     int getSupportedVersion() {
         return peerStatus == null ? 1 : peerStatus.supportedVersion();
@@ -153,6 +164,11 @@ final class PeerLink implements DialHandler {
         if (lateStatusCount > MAX_LATE_STATUS_COUNT) {
             raft.setPeerUnanswered(peerId, true);
         }
+        delayedTickCount = isDelayed() ? Math.min(delayedTickCount + 1, MIN_SATURATED_TICKS) : 0;
+        if (delayedTickCount == MIN_SATURATED_TICKS) {
+            raft.onPeerSaturated(peerId);
+        }
+
         if (!isOpen() && dialer != null) {
             dialAttempt = dialer.connect(loop, peerId, Purpose.CONSENSUS, raft.getFinalClusterId(), this);
         }

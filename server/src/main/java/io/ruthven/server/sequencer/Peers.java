@@ -68,6 +68,11 @@ final class Peers {
         return stallDetector;
     }
 
+    /** The delay is then in this voter's own link, which also carries its answers to clients. */
+    boolean areAllLinksDelayed() {
+        return links.length > 0 && Stream.of(links).allMatch(PeerLink::isDelayed);
+    }
+
     HealthAssessment assessHealth() {
         Map<Integer, PeerStatus> statuses = new HashMap<>();
         statuses.put(ownId, ownStatus.get());

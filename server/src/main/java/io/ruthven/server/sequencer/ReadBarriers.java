@@ -78,6 +78,10 @@ final class ReadBarriers {
     }
 
     void handleTimeouts(long nowNs) {
+        // A load can take long, and the client has other replicas.
+        while (!raft.isServing() && !(byPosition.isEmpty() && byIndex.isEmpty())) {
+            failAsNotServing((byPosition.isEmpty() ? byIndex : byPosition).remove().read);
+        }
         removeExpired(byPosition, nowNs).forEach(this::awaitReadIndex);
         for (Read read : removeExpired(byIndex, nowNs)) {
             read.onFailure.accept(new Failure(ErrorCode.UNAVAILABLE, "the replica is behind the leader"));
