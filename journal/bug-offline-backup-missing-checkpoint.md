@@ -21,6 +21,8 @@ the replay; the listed one could have been thinned, which would have selected a 
 
 Each released cut used to take a position, so the takeover guide could have preferred the learner with fewer fills. None does now.
 
+A model tester of this fix found that a segment without bookings after the last end of day is cold but not archived, so it stayed listed. Missing segments are now removed by name.
+
 Dropping only the missing checkpoint was considered. It does not help when no earlier one exists, which is this case.
 
 ## Test
@@ -29,4 +31,5 @@ Dropping only the missing checkpoint was considered. It does not help when no ea
 
 ## Cost
 
+If a lost segment held bookings of a date that was frozen but not archived, exports of that date lack them; this was not tested.
 Such a backup also lacks the intraday cuts of open dates before its first checkpoint. Under version 1 the option is still refused.

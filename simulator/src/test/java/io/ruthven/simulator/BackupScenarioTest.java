@@ -141,6 +141,7 @@ class BackupScenarioTest {
             scenario.runEndOfDay(scenario.commitFills(30).get(0).id().tradeDate());
             scenario.workload.getGenerator().advanceTradeDate();
         }
+        long closingPosition = scenario.submitCommand(new Checkpoint()).position();
         Fill fill = scenario.createFill();
         acknowledgedPositions.put(fill, scenario.submitCommand(fill).position());
         long newestPosition = scenario.submitCommand(new Checkpoint()).position();
@@ -149,6 +150,7 @@ class BackupScenarioTest {
         survivor.listFiles(SealedFileNames.CHECKPOINTS).stream()
                 .filter(name -> SealedFileNames.parseNumber(name) < newestPosition)
                 .forEach(survivor::deleteFile);
+        survivor.deleteFile(SealedFileNames.formatName(SealedFileNames.HISTORY, closingPosition));
 
         assertThat(takeOfflineBackup(survivor, true)).isEqualTo(completePosition);
         assertRestores(completePosition);

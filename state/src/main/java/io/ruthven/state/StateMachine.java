@@ -116,7 +116,8 @@ public final class StateMachine {
      * Releases cuts and deletes history like the logged commands, but also above the archived position, where the segments of open dates remain.
      * Only for a state that starts a new cluster, under version 2 or later. A checkpoint must follow.
      */
-    public void forceHistoryDeletion(long position, List<Long> releasedCuts) {
+    public void forceHistoryDeletion(long position, List<Long> releasedCuts, List<Long> lostSegments) {
+        lostSegments.forEach(catalogs.getCheckpoints()::removeSegment);
         releasedCuts.forEach(catalogs::releaseCut);
         catalogs.deleteHistory(position);
     }

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 final class MissingHistory {
     private final NavigableSet<Long> listedCheckpoints = new TreeSet<>();
     private final List<Long> missingCheckpoints = new ArrayList<>();
+    private final List<Long> missingSegments = new ArrayList<>();
 
     /** The lowest position from which the history can be complete. */
     private long minOldestPosition;
@@ -31,6 +32,8 @@ final class MissingHistory {
             long position = SealedFileNames.parseNumber(failure.getFileName());
             if (isCheckpoint(failure.getFileName())) {
                 missingCheckpoints.add(position++);
+            } else {
+                missingSegments.add(position);
             }
             minOldestPosition = Math.max(minOldestPosition, position);
         }
@@ -55,7 +58,8 @@ final class MissingHistory {
                                 position >= minOldestPosition && checkpoints.getBaseCheckpoint(position) == position)
                         .min(Comparator.naturalOrder())
                         .orElseThrow(),
-                listCuts(state));
+                listCuts(state),
+                missingSegments);
     }
 
     /** Returns the positions of the retained cuts whose own checkpoint is missing. */

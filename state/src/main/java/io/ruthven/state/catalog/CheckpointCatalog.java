@@ -253,6 +253,11 @@ public final class CheckpointCatalog {
         return deletionPosition;
     }
 
+    /** Stops retaining a cold segment that is lost, even if it is not archived. */
+    public void removeSegment(long endPosition) {
+        segments = segments.remove(endPosition);
+    }
+
     /** Records the release of an end-of-day cut. Returns whether the next checkpoint then frees a file. */
     boolean unpinCheckpoint(long position) {
         RetainedCheckpoint checkpoint = checkpoints.get(position);
