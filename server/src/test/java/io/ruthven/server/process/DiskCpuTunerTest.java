@@ -66,11 +66,15 @@ class DiskCpuTunerTest {
 
     @Test
     void leavesNoThreadIfTheCpuDoesNotExist() throws Exception {
-        int threadCount = listThreadsWithThisName().size();
+        // A thread of an earlier test may still be listed, and vanish at any time.
+        List<Path> earlierThreads = listThreadsWithThisName();
         assertThatThrownBy(() -> new LinuxCalls().startSpinner(100_000))
                 .hasMessage("pthread_setaffinity_np failed with errno 22");
         awaitNoSpinner();
-        assertThat(listThreadsWithThisName()).hasSize(threadCount);
+        for (int count = 0; count < 10_000 && !earlierThreads.containsAll(listThreadsWithThisName()); count++) {
+            Thread.sleep(1);
+        }
+        assertThat(listThreadsWithThisName()).isSubsetOf(earlierThreads);
     }
 
     private static ReplicaActivity createActivity(boolean isLeader, long commitIndex) {
