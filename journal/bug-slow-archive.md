@@ -11,6 +11,11 @@ rebuild, and the limits of rebuilds and unconfirmed past cuts.
 Such requests have their own threads and limits. A search by time tests that boundary before it crosses it. Two rebuilds can now run at once,
 so each counts the other's reserved heap, and they share one spare table.
 
+**A gap in the boundary.** A model tester of the fix found that past cuts of the previous, still open date read the archive, and then
+filled the local limit. The checkpoint at the start of that date's first segment had been dropped as redundant, so their real base was older than the
+files that stay local. That base now stays too (`ClosedDatesTest.openDateWhoseSegmentFollowsADroppedCheckpointNeedsNoArchive`), which
+costs one checkpoint and up to 4 million positions of history on each disk.
+
 **Rejected.** Cancelling the archive's rebuild for a local one: regular past cuts would keep it from ever completing.
 
 **Tests.** `HistoryServiceTest.queriesOfOpenDatesNeitherReadClosedHistoryNorWaitForItsReaders`, `SlowArchiveScenarioTest` and `RebuildMemoryTest`.

@@ -2,8 +2,10 @@ package io.ruthven.server.store;
 
 import io.ruthven.history.StoredSegments;
 import io.ruthven.state.catalog.CatalogTable;
+import io.ruthven.state.catalog.CheckpointCatalog;
 import io.ruthven.state.catalog.StoredFile;
 import io.ruthven.state.catalog.StoredFile.Kind;
+import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.sealed.ColdFileLookup;
 import io.ruthven.storage.sealed.SealedFileInfo;
 import io.ruthven.storage.sealed.SealedFileNames;
@@ -15,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +30,22 @@ final class ColdFileSet implements ColdFileLookup, StoredSegments {
     private final CatalogTable fileList;
     private final Set<String> hotNames;
     private final long openBasePosition;
+    private final LongUnaryOperator baseCheckpointFinder;
     private final NavigableMap<String, SealedFileInfo> recentFiles = new TreeMap<>();
 
-    ColdFileSet(CheckpointHeader header, CatalogTable fileList) {
+    /** The newest retained checkpoint at or below {@link #openBasePosition}, or -1 until it has been looked up. */
+    private volatile long baseCheckpointPosition = -1;
+
+    ColdFileSet(CheckpointHeader header, CheckpointCatalog checkpoints) {
+        this(header, checkpoints.getFileList(), checkpoints::getBaseCheckpoint);
+    }
+
+    private ColdFileSet(CheckpointHeader header, CatalogTable fileList) {
+        this(header, fileList, LongUnaryOperator.identity());
+    }
+
+    private ColdFileSet(CheckpointHeader header, CatalogTable fileList, LongUnaryOperator baseCheckpointFinder) {
+        this.baseCheckpointFinder = baseCheckpointFinder;
         this.header = header;
         this.fileList = fileList;
         hotNames = Set.copyOf(header.listHotNames());
@@ -59,11 +75,24 @@ final class ColdFileSet implements ColdFileLookup, StoredSegments {
         return header;
     }
 
-    /** Returns whether a reader of the open dates may need the file: as their base checkpoint, or as a later one. */
+    /** Returns whether a reader of the open dates may need the file: as their base checkpoint, or as a later one. May block. */
     boolean servesOpenDates(String name) {
         long position = SealedFileNames.parseNumber(name);
-        return position > openBasePosition
-                || (position == openBasePosition && name.startsWith(SealedFileNames.CHECKPOINTS));
+        long basePosition = findBaseCheckpoint();
+        return position > basePosition || (position == basePosition && name.startsWith(SealedFileNames.CHECKPOINTS));
+    }
+
+    /** The checkpoint at the start of the first hot segment may have been dropped as redundant. */
+    private long findBaseCheckpoint() {
+        if (baseCheckpointPosition < 0) {
+            try {
+                baseCheckpointPosition = baseCheckpointFinder.applyAsLong(openBasePosition);
+            } catch (CorruptFileException e) {
+                // The file list has reported itself for repair.
+                return openBasePosition;
+            }
+        }
+        return baseCheckpointPosition;
     }
 
     /** Returns whether only the file list can tell if the file is retained. */

@@ -354,8 +354,7 @@ final class FileRecovery {
     private void completeLoad(Load request, CheckpointHeader header, LoadedState state) {
         catalog.abortInstallation();
         catalog.deleteCorruptFilesAfter(header.position());
-        adoptCheckpoint(
-                new ColdFileSet(header, state.stateMachine().getCheckpoints().getFileList()));
+        adoptCheckpoint(new ColdFileSet(header, state.stateMachine().getCheckpoints()));
         coldFiles.checkAllFiles();
         hasLoaded = true;
         peerCheckpointNeed = null;

@@ -69,8 +69,7 @@ final class StateLoader {
                 checkpointFiles.readState(header.position(), history, positions, onHistoryConfigured);
         stateMachine.setUnitChangeResults(environment.settings().unitChangeResults());
         new CatalogFiles(environment, historyEnvironment.onCorruptFile()).attachFiles(stateMachine);
-        history.setStoredSegments(
-                new ColdFileSet(header, stateMachine.getCheckpoints().getFileList()));
+        history.setStoredSegments(new ColdFileSet(header, stateMachine.getCheckpoints()));
         String checksum = header.position() == 0
                 ? ""
                 : SealedFile.readInfo(checkpointFiles.directory(), header.getFileName())

@@ -162,9 +162,7 @@ public final class StateStore {
             snapshot.close();
             environment.sequencer().execute(() -> {
                 if (state.equals(current)) {
-                    releaseSupersededFiles(
-                            state.history(),
-                            new ColdFileSet(header, snapshot.getCheckpoints().getFileList()));
+                    releaseSupersededFiles(state.history(), new ColdFileSet(header, snapshot.getCheckpoints()));
                     unwrittenCheckpointCount--;
                     callback.accept(file.formatChecksum());
                     written.complete(null);

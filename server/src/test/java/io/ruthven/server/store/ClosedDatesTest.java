@@ -231,6 +231,28 @@ class ClosedDatesTest {
         assertThat(listHistory(replica)).isEqualTo(localNames);
     }
 
+    @Test
+    void openDateWhoseSegmentFollowsADroppedCheckpointNeedsNoArchive() {
+        MemoryDirectory archive = new MemoryDirectory(1);
+        StoreFixture replica = StoreFixture.createAtIndex(0);
+        replica.settings = StoreSettings.TINY.withArchive(archive);
+        replica.restart();
+        replica.applyThrough(1);
+        runDates(replica, 0, 5);
+        applyCommand(replica, new Checkpoint());
+        long position = replica.cutChecksums.lowerKey(runDates(replica, 5, 6).get(0));
+        applyCommand(replica, new Checkpoint());
+        applyCommand(replica, new Checkpoint());
+
+        replica.settings = StoreSettings.TINY.withArchive(new MemoryDirectory(2));
+        replica.restart();
+
+        assertThat(replica.rebuildCut(replica.cutChecksums.firstKey())).isCompletedExceptionally();
+        assertThat(replica.store.needsArchive(position)).isFalse();
+        assertThat(replica.rebuildCut(position))
+                .isCompletedWithValue(replica.cutChecksums.get(position).getNow(""));
+    }
+
     /** Runs one date per second of log time, and returns the positions of their end-of-day cuts. */
     private static List<Long> runDates(StoreFixture replica, int firstDay, int endDay) {
         List<Long> pins = new ArrayList<>();
