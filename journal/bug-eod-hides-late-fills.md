@@ -8,4 +8,7 @@
 **Fix.** Every open date up to D is compared, and a closed one is counted in the history between the cut and the closing.
 Test: `EndOfDayJobTest.refusesNoFillOfAnActiveSourceWithoutConfirmation`.
 
+**The same mistake.** After a restore, `eod` compared the cluster with the old extract's cut, so it could close a date without the late fills
+of that extract's archive. It now counts the archive (`comparesAnotherClustersArchiveWithItsLateFills`).
+
 **Cost.** One filtered scan of those positions per closed date.

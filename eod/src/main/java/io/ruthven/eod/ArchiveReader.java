@@ -21,6 +21,16 @@ import org.jspecify.annotations.Nullable;
 final class ArchiveReader {
     private ArchiveReader() {}
 
+    /** Counts the bookings of {@code file} as the cluster's control totals do. */
+    static long countBookings(Path file) throws IOException {
+        try (CsvReader<NamedCsvRecord> csv = CsvReader.builder().ofNamedCsvRecord(FillArchive.openContents(file))) {
+            return csv.stream()
+                    .filter(line -> !Boolean.parseBoolean(line.getField("continuation"))
+                            && !line.getField("action").equals("retirement"))
+                    .count();
+        }
+    }
+
     /** Passes each booking of {@code file} to {@code consumer}, with its position. */
     static void readBookings(Path file, ObjLongConsumer<Booking> consumer) throws IOException {
         try (CsvReader<NamedCsvRecord> csv = CsvReader.builder().ofNamedCsvRecord(FillArchive.openContents(file))) {

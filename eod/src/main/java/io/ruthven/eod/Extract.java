@@ -23,6 +23,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
@@ -101,15 +102,24 @@ public final class Extract {
      * Refuses to replace another cluster's extract, or to close a date, if that extract shows more
      * bookings than this cluster has, as after a restore whose resend is incomplete.
      */
-    void checkCluster(JobContext context, EndOfDayRequest request) {
+    void checkCluster(JobContext context, EndOfDayRequest request) throws IOException {
         if (existing == null) {
             return;
         }
         LedgerSummary summary = context.readSummary();
-        boolean lacksBookings = existing.getOpenDateFillCounts().entrySet().stream()
+        if (belongsToCluster(existing, context)) {
+            return;
+        }
+        Map<LocalDate, Long> expectedCounts = existing.getOpenDateFillCounts();
+        // An archive also has the bookings that followed the cut.
+        for (LocalDate date : FillArchive.listDates(directory)) {
+            expectedCounts.merge(
+                    date, ArchiveReader.countBookings(FillArchive.resolveFile(directory, date)), Math::max);
+        }
+        boolean lacksBookings = expectedCounts.entrySet().stream()
                 .anyMatch(entry -> !entry.getKey().isBefore(summary.firstOpenDate())
                         && OpenDate.countFills(summary.sources(), entry.getKey()) < entry.getValue());
-        if (belongsToCluster(existing, context) || !lacksBookings) {
+        if (!lacksBookings) {
             return;
         }
         if (!request.hasOption(Option.RESTATE)) {
@@ -117,7 +127,7 @@ public final class Extract {
                     "the output directory " + directory + " holds the extract of the cluster " + existing.getClusterId()
                             + ", which has more bookings; after a restore, resend the fills of the open dates and pass --restate");
         }
-        existing.getOpenDateFillCounts().forEach((date, expectedCount) -> {
+        expectedCounts.forEach((date, expectedCount) -> {
             long fillCount = OpenDate.countFills(summary.sources(), date);
             if (date.isBefore(tradeDate)
                     && !date.isBefore(summary.firstOpenDate())

@@ -48,6 +48,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
@@ -378,6 +379,24 @@ class EndOfDayJobTest {
         assertThat(readArchive("out", 1)).containsExactly("second", "lost");
         assertThat(readArchive(subdirectory, 1)).containsExactly("first", "lost");
         assertThat(directory.resolve(subdirectory + "/manifest.json")).exists();
+    }
+
+    @Test
+    void comparesAnotherClustersArchiveWithItsLateFills() throws IOException {
+        startCluster(3);
+        applyCommands(client, createFill(1, "a", 1), createFill(2, "b", 1));
+        AtomicBoolean isSent = new AtomicBoolean();
+        runJob(2, "out", () -> {
+            if (!isSent.getAndSet(true)) {
+                applyCommands(client, createFill(1, "late", 1));
+            }
+        });
+        stopCluster();
+        startCluster(3);
+        applyCommands(client, createFill(1, "a", 1), createFill(2, "b", 1));
+
+        assertThatThrownBy(() -> runJob(2, "out", Option.RESTATE))
+                .hasMessageContaining("2 bookings of 2026-03-01, but this cluster has 1");
     }
 
     @Test
