@@ -303,6 +303,22 @@ class StateStoreTest {
     }
 
     @Test
+    void entryIsSkippedOnlyWithACheckpointThatTwoPeersOffer() {
+        StoreFixture ahead = StoreFixture.createAtIndex(StoreFixture.ROUND_LENGTH);
+        StoreFixture behind = StoreFixture.createAtIndex(1);
+        StoreFixture skipping = new StoreFixture(9, ahead, behind);
+
+        skipping.store.requirePeerCheckpoint(2, "its result is unknown");
+        skipping.load(0);
+        assertThat(skipping.state).isNull();
+        assertThat(skipping.checkpointRequestCount).isOne();
+
+        behind.applyThrough(StoreFixture.ROUND_LENGTH);
+        skipping.fireTimers();
+        assertThat(skipping.appliedIndex).isEqualTo(StoreFixture.ROUND_LENGTH);
+    }
+
+    @Test
     void ignoresStrayFileAmongCheckpoints() {
         StoreFixture replica = createAtIndex(40);
         replica.directory.createFile("scratch/stray").close();
