@@ -90,6 +90,8 @@ class BrokerFileTest {
             fill_id,symbol,qty,price,action,original_fill_id,Status / a,ACME,5,1,new,,Cancelled / b,ACME,-7,1,new,,Filled / x,ACME,5,1,cancel,a,Cancelled | | 1 -7 7
             fill_id,symbol,qty,price,action,original_fill_id,Status / x,ACME,-3,1,correct,a,Replaced / a,ACME,-5,1,new,,Corrected | | 1 -3 3
             position,fill_id,symbol,quantity,price,quantity_change,cash_change,continuation / 7,a,ACME,4,1,4,-4,false | | 1 4 -4
+            fill_id,symbol,qty,price,action,original_fill_id,Cancel Status / a,ACME,5,1,new,, / b,ACME,-7,1,new,,N / x,ACME,5,1,cancel,a,Confirmed | | 1 -7 7
+            fill_id,symbol,qty,price,action,original_fill_id,Status / a,ACME,-5,1,new,,Cancelled / x,ACME,-3,1,correct,a,Cancel/Replace | | 1 -3 3
             """)
     void booksWhatTheFileMeans(String lines, String options, String expectedRows) {
         loadFills(lines, options).assertExitStatus(0);
@@ -171,6 +173,9 @@ class BrokerFileTest {
             fill_id,symbol,qty,price,action,original_fill_id,Status / a,ACME,5,1,new,,Filled / b,ACME,-7,1,new,,Cancelled / x,ACME,5,1,cancel,a,Cancelled | | --ignore-column 'Status'
             fill_id,symbol,qty,price,action,original_fill_id,Status / a,ACME,-5,1,new,,Filled / x,ACME,-5,1,cancel,a,Cancel Rejected | | --ignore-column 'Status'
             fill_id,symbol,side,qty,price,action,original_fill_id / a,ACME,sell,-4,1,new, / b,ACME,sell,4,1,new, / x,ACME,,,,cancel,c | | other sales
+            fill_id,symbol,qty,price,action,original_fill_id,Cancel Status / a,ACME,-5,1,new,, / x,ACME,-5,1,cancel,a,Denied | | --ignore-column 'Cancel Status'
+            fill_id,symbol,qty,price,action,original_fill_id,Note / a,ACME,-5,1,new,, / x,ACME,-5,1,cancel,a,rejected by venue | | --ignore-column 'Note'
+            fill_id,symbol,qty,price,action,original_fill_id,Status / a,ACME,-5,1,new,,Corrected / x,ACME,-3,1,correct,a,Busted | | --ignore-column 'Status'
             """)
     void refusesWhatItCouldMisread(String lines, String options, String expectedMessage) {
         assertThat(loadFills(lines, options).assertExitStatus(2).err()).contains(expectedMessage);

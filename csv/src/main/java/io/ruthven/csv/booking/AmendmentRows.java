@@ -33,12 +33,15 @@ final class AmendmentRows {
         return !action.isEmpty() && !action.equalsIgnoreCase("new");
     }
 
-    boolean isAmendment() {
-        return isAmendment(action.getRawText());
+    /** Returns whether the file's amendments account for {@code field}, which marks the row as amended. */
+    boolean explainsMark(CsvField field) {
+        return (isAmendment(action.getRawText())
+                        && !(action.getKeyword().startsWith("correct") && CancelMarkers.isVoid(field)))
+                || isAmended();
     }
 
     /** Returns whether an amendment in the file names the row as its original. */
-    boolean isAmended() {
+    private boolean isAmended() {
         return !action.isEmpty()
                 && input.collectKeys(originalFields, ORIGINAL_IDENTITY)
                         .contains(identityFields.stream()

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -26,8 +27,9 @@ final class CancelMarkers {
     /** Includes the codes of ExecType, OrdStatus, ExecTransType and TradeReportTransType. */
     private static final Set<String> AMENDED_STATUS_WORDS = Stream.concat(
                     AMENDMENT_KEYWORDS.stream().filter(word -> !word.equals("rejected")),
-                    Stream.of("replace replaced modify modified update updated superseded inactive c x g h 1 2 4 5"
-                            .split(" ")))
+                    Stream.of(
+                            "replace replaced modify modified update updated superseded inactive y yes true c x g h 1 2 4 5"
+                                    .split(" ")))
             .collect(Collectors.toSet());
 
     /** They negate a keyword, or precede "cancel" in a time in force: "Good Till Cancel", "Immediate or Cancel". */
@@ -37,12 +39,15 @@ final class CancelMarkers {
     private static final Map<String, Set<String>> CODES_BY_HEADER =
             Map.of("code", Set.of("ca", "co"), "notescodes", Set.of("ca", "co"));
 
+    private static final Predicate<String> IS_REPLACEMENT =
+            Pattern.compile("^(correct|replace|amend|rebook)").asPredicate();
     private static final Pattern NAME_HEADER =
             Pattern.compile("(security|instrument|company|issuer)name|issuer|company");
     private static final Pattern FALSE_FLAG = Pattern.compile("(?i)n|no|f|false|none|null|nan|nat|n/?a|-+|0+([.,]0+)?");
 
     private final Set<String> keywords;
     private final BitSet flagHeaders;
+    private final BitSet flagStatusHeaders;
     private final BitSet nameHeaders;
     private final StatusColumns statusColumns;
     private final List<Set<String>> codesByColumn;
@@ -56,6 +61,8 @@ final class CancelMarkers {
                 Pattern.compile("(is|was|trade|fill)?(" + String.join("|", keywords)
                                 + ")(flag|ind|indicator|yn|trade|status|state|at|on|by|date|time)?")
                         .asMatchPredicate());
+        flagStatusHeaders = ColumnChecks.findHeaders(input, name -> name.endsWith("status") || name.endsWith("state"));
+        flagStatusHeaders.and(flagHeaders);
         codesByColumn = input.getColumnNames().stream()
                 .map(name -> CODES_BY_HEADER.getOrDefault(CsvColumn.normalizeName(name), Set.of()))
                 .toList();
@@ -89,7 +96,17 @@ final class CancelMarkers {
 
     /** Returns false for a status such as "Cancel Rejected", which says more than that a fill is amended. */
     boolean isExplainedByAmendment(CsvField field) {
-        return !statusColumns.hasUnknownStatus(field, AMENDED_STATUS_WORDS);
+        return !field.getWords().contains("rejected")
+                && !(flagStatusHeaders.get(field.getIndex())
+                        ? StatusColumns.hasUnknownTradeStatus(field, AMENDED_STATUS_WORDS)
+                        : statusColumns.hasUnknownStatus(field, AMENDED_STATUS_WORDS));
+    }
+
+    /** Returns whether the value says that its row has no effect, as "Busted" does and "Cancel/Replace" does not. */
+    static boolean isVoid(CsvField field) {
+        List<String> words = field.getWords();
+        return words.stream().anyMatch(VOID_KEYWORDS::contains)
+                && words.stream().noneMatch(IS_REPLACEMENT);
     }
 
     private boolean isNegatedKeyword(List<String> words) {

@@ -112,9 +112,7 @@ public final class ColumnChecks {
         CancelMarkers markers = CancelMarkers.ofFills(input);
         AmendmentRows amendments = new AmendmentRows(input);
         input.addIgnoredFieldCheck(field -> {
-            if (markers.isMarked(field)
-                    && !(markers.isExplainedByAmendment(field)
-                            && (amendments.isAmendment() || amendments.isAmended()))) {
+            if (markers.isMarked(field) && !(markers.isExplainedByAmendment(field) && amendments.explainsMark(field))) {
                 throw createRefusal(
                         field,
                         "cancels, corrections or unexecuted orders, which would be booked as new fills",

@@ -52,9 +52,15 @@ final class StatusColumns {
     /** Requires a {@code field} that is not empty. */
     boolean hasUnknownStatus(CsvField field, Set<String> additionalValues) {
         Set<String> values = effectiveValuesByColumn.get(field.getIndex());
-        if (values.isEmpty()) {
-            return false;
-        }
+        return !values.isEmpty() && hasUnknownWord(field, values, additionalValues);
+    }
+
+    /** Reads {@code field} as the status of a trade, whatever its header. */
+    static boolean hasUnknownTradeStatus(CsvField field, Set<String> additionalValues) {
+        return hasUnknownWord(field, TRADE_VALUES, additionalValues);
+    }
+
+    private static boolean hasUnknownWord(CsvField field, Set<String> values, Set<String> additionalValues) {
         List<String> words = field.getWords();
         for (String word : words.isEmpty() ? List.of(field.getText()) : words) {
             if (!values.contains(word) && !additionalValues.contains(word)) {
