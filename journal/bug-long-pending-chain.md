@@ -17,3 +17,6 @@ keep the heartbeats, but still stop all fills.
 **Test.** `PendingAmendmentTest.oneFillAwaitsAtMostAThousandAmendments`.
 
 **Cost.** Deferring an amendment visits the pending members of its chain. Longer chains from before the upgrade still apply in one step.
+
+**Not fixed.** The fills of one group or log entry can together attach all of a source's 100,000, by the table in about 2 s. That takes
+dozens of pending amendments for each of thousands of fills. A limit per entry would reject valid fills. `StateKnownIssuesTest` shows it.

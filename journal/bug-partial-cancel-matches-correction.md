@@ -10,5 +10,6 @@ ordinary cancel of a corrected fill.
 **A gap in the first fix.** A model tester of it loaded a file with the fill, the cancel and the correction twice. The rejection had left
 the identity free, so the resent cancel followed the correction: 0 with exit status 0. The history now records the position of such a
 rejection, and a resend counts from there. Accepting only a cancel that names the correction would refuse the venues that always name the fill.
+The same tester saw that the members of a group have one position; their order in the group now decides.
 
 **Cost.** A full cancel that overtakes the correction, and names the fill, stays in `pending list` or is rejected until it is sent without a quantity.

@@ -12,7 +12,9 @@ import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Trade;
 import java.math.BigDecimal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -103,6 +105,20 @@ class PendingAmendmentTest {
 
         state.requireApplied(PARTIAL_CANCEL);
         assertThat(state.getNonZeroRows()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void orderWithinAGroupDecidesWhetherACancelMatches(boolean isCorrectionFirst) {
+        Trade first = isCorrectionFirst ? CORRECTION : PARTIAL_CANCEL;
+        Trade second = isCorrectionFirst ? PARTIAL_CANCEL : CORRECTION;
+        for (List<Command> order : List.<List<Command>>of(
+                List.of(Group.of(first, second), FILL), List.of(Group.of(first, second, FILL)))) {
+            StateFixture ordered = new StateFixture();
+            order.forEach(ordered::requireApplied);
+
+            assertThat(ordered.getRows()).containsExactly(createRow(STOCK, isCorrectionFirst ? "0" : "50", "0"));
+        }
     }
 
     private static Cancel createQuantityCancel(String originalText) {

@@ -166,6 +166,28 @@ class RetentionTest {
         assertRetainedCuts(intradayCuts.subList(10, 60));
     }
 
+    @Test
+    void pastCutAtARetainedCutOutlivesTheRetentionPeriod() {
+        long position = takeConfirmedCut(new CreateCut("intraday", ""));
+        assertThat(state.applyCommand(new CreatePastCut("past", position))).isEqualTo(Result.ofDuplicate(position));
+
+        state.machine.beginEntry(1, StateFixture.START_MICROS + TimeUnit.DAYS.toMicros(1));
+        state.requireApplied(new SetRetention(1));
+        state.restartMachine(1);
+
+        assertRetainedCuts(List.of(position));
+    }
+
+    @Test
+    void pastCutAtARetainedStoredCutIsListedOnce() {
+        runDays(3, 10);
+        state.applyCommand(new CreatePastCut("past", intradayCuts.get(0)));
+        assertRetainedCuts(intradayCuts);
+
+        runDays(3, 10);
+        assertRetainedCuts(intradayCuts);
+    }
+
     private void runDays(int dayCount, int cutsPerDay) {
         for (int remaining = dayCount; remaining > 0; remaining--) {
             int day = pins.size();

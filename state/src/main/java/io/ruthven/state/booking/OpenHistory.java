@@ -20,7 +20,6 @@ import io.ruthven.protocol.history.RecordKind;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.history.FillHistory;
-import io.ruthven.state.history.HistoryCursor;
 import io.ruthven.state.history.HistoryRecord;
 import io.ruthven.state.history.HistorySegment;
 import java.util.ArrayList;
@@ -215,11 +214,7 @@ final class OpenHistory {
 
     private void scanRecords(Range range, Consumer<HistoryRecord> consumer) {
         for (Range openRange : selectOpenRanges(range)) {
-            for (HistoryCursor cursor : history.openParallelCursors(openRange.first(), openRange.last())) {
-                for (HistoryRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
-                    consumer.accept(record);
-                }
-            }
+            FillHistory.scanRecords(history, openRange.first(), openRange.last(), consumer);
         }
     }
 

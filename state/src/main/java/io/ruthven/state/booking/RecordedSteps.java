@@ -7,8 +7,7 @@ import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.RowChange;
-import io.ruthven.state.history.HistoryCursor;
-import io.ruthven.state.history.HistoryRecord;
+import io.ruthven.state.history.FillHistory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -37,7 +36,7 @@ final class RecordedSteps {
             if (winner != null && replacesDirectly(context, winner, previous, position)) {
                 steps.add(new ChainTimeline.Step(winner, state.winnerDepth()));
             } else {
-                steps.addAll(readPosition(context.history().openParallelCursors(position, position), rootId));
+                steps.addAll(readPosition(context.history(), position, rootId));
             }
             previous = winner == null ? previous : winner.execution();
         }
@@ -59,25 +58,23 @@ final class RecordedSteps {
     }
 
     /** The links come from the cursor, because no lookup finds those of closed dates. */
-    private static List<ChainTimeline.Step> readPosition(List<HistoryCursor> cursors, FillId rootId) {
+    private static List<ChainTimeline.Step> readPosition(FillHistory history, long position, FillId rootId) {
         Map<FillId, Amendment> amendments = new HashMap<>();
         List<ChainTimeline.Step> steps = new ArrayList<>();
-        for (HistoryCursor cursor : cursors) {
-            for (HistoryRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
-                HistoryEntry entry = HistoryRecorder.decodeEntry(record);
-                if (entry == null) {
-                    ChainStore.readLink(record, (id, link) -> {
-                        Amendment amendment = amendments.get(id);
-                        if (amendment != null && link.rootId().equals(rootId)) {
-                            steps.add(new ChainTimeline.Step(amendment, link.depth()));
-                        }
-                    });
-                } else if (entry.command() instanceof Amendment amendment
-                        && !entry.changes().isEmpty()) {
-                    amendments.put(amendment.id(), amendment);
-                }
+        FillHistory.scanRecords(history, position, position, record -> {
+            HistoryEntry entry = HistoryRecorder.decodeEntry(record);
+            if (entry == null) {
+                ChainStore.readLink(record, (id, link) -> {
+                    Amendment amendment = amendments.get(id);
+                    if (amendment != null && link.rootId().equals(rootId)) {
+                        steps.add(new ChainTimeline.Step(amendment, link.depth()));
+                    }
+                });
+            } else if (entry.command() instanceof Amendment amendment
+                    && !entry.changes().isEmpty()) {
+                amendments.put(amendment.id(), amendment);
             }
-        }
+        });
         return steps;
     }
 }

@@ -18,6 +18,7 @@ import io.ruthven.protocol.command.Trade;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.state.catalog.PendingAmendments;
+import io.ruthven.state.history.FillHistory;
 import java.time.LocalDate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -298,7 +299,24 @@ final class TradeRules {
                 context.catalogs().getClosedDates().isClosed(correction.id().getEpochDay())
                         ? null
                         : context.recorder().findBooking(correction.id());
+        boolean isStaged = cancelPosition == context.getPosition();
+        if (entry == null ? isStaged : entry.position() == cancelPosition) {
+            List<FillId> memberIds = isStaged ? stagedIds : readMemberIds(cancelPosition);
+            int index = memberIds.indexOf(correction.id());
+            return index >= 0 && index < memberIds.indexOf(cancel.id());
+        }
         return entry != null && entry.position() < cancelPosition;
+    }
+
+    private List<FillId> readMemberIds(long groupPosition) {
+        List<FillId> memberIds = new ArrayList<>();
+        FillHistory.scanRecords(context.history(), groupPosition, groupPosition, record -> {
+            HistoryEntry entry = HistoryRecorder.decodeEntry(record);
+            if (entry != null && !entry.continuation() && entry.command() instanceof Trade member) {
+                memberIds.add(member.id());
+            }
+        });
+        return memberIds;
     }
 
     private boolean tryStageOnTimeline(Chain chain, Amendment amendment, Trade arrived) {

@@ -168,9 +168,14 @@ public final class CutCatalog {
             putEntry(new CutEntry(cut, CutEntry.Retention.PAST, version >= 3));
             return true;
         }
-        if (existing.isReleased()) {
-            if (existing.cut().endOfDay() != null) {
-                return false;
+        boolean isEndOfDay = existing.cut().endOfDay() != null;
+        if (existing.isReleased() && isEndOfDay) {
+            return false;
+        }
+        if (existing.isReleased() || (version >= 3 && !isEndOfDay)) {
+            if (!existing.isReleased()) {
+                // A stored entry must not count beside the recent one.
+                releaseCut(cut.position());
             }
             putEntry(existing.withRetention(CutEntry.Retention.PAST));
         }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,6 +101,16 @@ public interface FillHistory extends KeyFilter {
     /** Returns whether the records from {@code position} on are in memory. */
     default boolean isCached(long position) {
         return true;
+    }
+
+    /** Passes the records of {@link #openParallelCursors} to {@code consumer}, in order and on the calling thread. */
+    static void scanRecords(
+            FillHistory history, long firstPosition, long lastPosition, Consumer<HistoryRecord> consumer) {
+        for (HistoryCursor cursor : history.openParallelCursors(firstPosition, lastPosition)) {
+            for (HistoryRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
+                consumer.accept(record);
+            }
+        }
     }
 
     /** Checks the arguments of {@link #append}, for implementations. */
