@@ -19,3 +19,9 @@ version may lack is awaited before later ones, because its older form would othe
 ## Cost
 
 The fills of a batch wait for the lookups of its amendments. A batch with an unknown name is mapped twice, at most once a second.
+
+## After a timeout
+
+A model review reasoned that a timeout could end the first commands of a batch while the rest were still to be submitted.
+`reportsThatTimedOutPrecedeTheRestOfTheirBatch` reproduced that against the model cluster. Reports now go in chunks of 4,096, which fit
+the client, and each chunk is submitted in one task of the event loop, where no timeout can divide it. That costs a round trip per chunk.

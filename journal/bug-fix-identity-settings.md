@@ -8,5 +8,7 @@ source's dates, so a change of source always needs the file to be deleted. A mis
 Looking each report up under all earlier settings was rejected: it needs a read per fill, and the old source's permission.
 
 A store of an earlier release has no record until its first report, so the upgrade itself must not change these settings.
+`idSettingsCannotChangeTogetherWithTheUpgrade` reproduces the double booking as an expected failure. Such a store holds no booked report, and a
+gateway may not scan the history, so nothing shows the old recipe. Refusing every such store on an open date would stop each intraday upgrade.
 
 `ReportBookerTest.identitySettingsCannotChangeWhileATradeDateIsOpen` shows it. The cost is one synced write per store.

@@ -21,3 +21,12 @@ cannot account for reports that it loses otherwise.
 ## Cost
 
 One gap to reconcile and dismiss per reset, usually daily, until the setting is made.
+
+## Two more resets without a gap
+
+A second model tester found both.
+
+- The gateway's scheduled reset recorded the day's gap, and the venue's real reset came with a late Logon in the next, unused
+  sequence. ResetSeqNumFlag is now a gap there too (`resetInTheFirstLogonOfASequenceIsAGap`), so such a venue has two gaps a day.
+- With `RuthvenTrustLogout=Y`, the Logout of a venue's restart at noon completed the sequence. Under a schedule, only a Logout from 10 s before
+  `EndTime` on does now (`logoutLongBeforeTheScheduledEndLeavesTheSequenceOpen`). Without a schedule nothing tells the two apart.

@@ -19,8 +19,14 @@ Rejected without a trial:
 - One code per direction in the ID changes released IDs, and those of the files that operators load for a gap.
 - Keeping an early amendment in the gateway loses the cluster's check of the original's date, and its atomic effect.
 
-A repeated ExecID with another code and neither flag is still a second fill: FIX declares it no copy, and looking up every live
-fill would cost a factor of ten in throughput and still race with a second session. It has an expected-failure test.
+A repeated ExecID with another code and neither flag was at first left as a second fill. Now every fill is looked up under the
+other codes (`unmarkedRepeatWithAnotherSellCodeIsADuplicate`). Two sessions can still both look up before either submits, which
+`simultaneousRepeatWithAnotherSellCodeIsADuplicate` shows as an expected failure. Designs against that race, none built:
+
+- A group of the fill and a correction that reserves the plain code's ID is atomic, but that correction competes with the venue's.
+- Cancelling the second copy afterwards lets a later cancel of the venue reach the wrong copy.
+- A file lock covers only one machine, and a paused gateway would stop the other.
+- A command with further IDs that must be free would work. It needs a new command type in the state machine and the simulator's model.
 
 ## Tests
 
@@ -29,7 +35,7 @@ fill would cost a factor of ten in throughput and still race with a second sessi
 
 ## Cost
 
-Two lookups per resent purchase and four per resent sale. With `benchmarks/fix-gateway` reduced to 200,000 reports, one run of three
+One lookup per purchase and three per sale. The first fix had two and four, for resends only: with `benchmarks/fix-gateway` reduced to 200,000 reports, one run of three
 rounds each on a shared machine (load average 54), the two rounds after the warm-up booked 12,000 and 12,000 reports/s with
 PossDupFlag, and 128,000 and 147,000 without it; release 0.2.0 booked 109,000 and 154,000 without it.
 The stranded attempt stays in `ruthven pending list` until it is dismissed.

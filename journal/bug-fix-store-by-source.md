@@ -29,3 +29,9 @@ entries in the store. Refusing every shared `FileStorePath` would have broken a 
 ## Cost
 
 Earlier releases do not list the moved entries.
+
+## A regression of that fix
+
+A second model tester ran two sessions that differ only in a SubID. The first to open took the other's report, and booked it without its price
+factor. If another session has the same CompIDs, a report now moves only from the session's own source, and only if its SubIDs and LocationIDs
+agree (`sessionsWithEqualCompIdsKeepTheirOwnReports`). Sessions that also share the source and the header cannot be told apart.

@@ -16,7 +16,10 @@ distinguish: a settlement beyond the spot period, or a second exchange, for whic
 check: it exposes a wrong multiplier, quantity unit or price unit whichever tag explains it. `RuthvenIgnoredTags` exempts a tag that
 a venue uses in another sense. User-defined tags have no known meaning and are not compared.
 
-Not detectable: a forward within seven days that states nothing else, and a symbol whose only reported exchange is the wrong one.
+A currency forward within seven days had the spot key (`ReportBookerTest.shortForwardLacksTheSpotKey`). A pair now has its date in the
+key beyond two weekdays, unless the report calls it regular and has no forward points. An unlabelled spot trade over a holiday is therefore unbooked.
+
+Not detectable: a forward that the report calls regular, and a symbol whose only reported exchange is the wrong one.
 
 ## Tests
 

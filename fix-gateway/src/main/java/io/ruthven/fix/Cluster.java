@@ -22,8 +22,16 @@ public interface Cluster {
     /** The reference position of replicas of release 0.1.0, which do not track it. */
     long UNKNOWN_POSITION = 0;
 
+    /** The client has capacity for this many commands. */
+    int MAX_SUBMISSION_COUNT = 4096;
+
     /** Submits a command, blocking while too many are in flight. */
     CompletableFuture<Result> submit(Command command);
+
+    /** Submits up to {@link #MAX_SUBMISSION_COUNT} commands, so that a timeout of one also ends the later ones. */
+    default List<CompletableFuture<Result>> submitAll(List<Command> commands) {
+        return commands.stream().map(this::submit).toList();
+    }
 
     List<Account> fetchAccounts();
 
@@ -50,6 +58,13 @@ public interface Cluster {
             @Override
             public CompletableFuture<Result> submit(Command command) {
                 return client.submit(command);
+            }
+
+            @Override
+            public List<CompletableFuture<Result>> submitAll(List<Command> commands) {
+                // Timeouts run on the event loop too, so none can fall between two of the commands.
+                return Futures.awaitResult(client.trackCall(
+                        CompletableFuture.supplyAsync(() -> Cluster.super.submitAll(commands), client.getLoop())));
             }
 
             @Override

@@ -31,6 +31,9 @@ final class DropCopyApplication extends ApplicationAdapter {
     /** Whether an earlier connection had logged on in the current sequence. */
     private boolean isResumed;
 
+    /** Whether the latest Logon has ResetSeqNumFlag. */
+    private boolean announcesReset;
+
     DropCopyApplication(ReportFilter filter, SequenceStore store, boolean trustsGapFills) {
         this.filter = filter;
         this.store = store;
@@ -63,6 +66,9 @@ final class DropCopyApplication extends ApplicationAdapter {
     @Override
     public void onLogon(SessionID sessionId) {
         isResumed = store.getPhase() != SessionState.Phase.UNUSED;
+        if (announcesReset) {
+            store.recordAnnouncedReset();
+        }
         store.markOpen(connection);
     }
 
@@ -73,7 +79,7 @@ final class DropCopyApplication extends ApplicationAdapter {
     }
 
     private void handleLogon(Message logon) throws FieldNotFound, RejectLogon {
-        boolean announcesReset = logon.isSetField(ResetSeqNumFlag.FIELD) && logon.getBoolean(ResetSeqNumFlag.FIELD);
+        announcesReset = logon.isSetField(ResetSeqNumFlag.FIELD) && logon.getBoolean(ResetSeqNumFlag.FIELD);
         if (store.getPhase() != SessionState.Phase.UNUSED
                 && !announcesReset
                 && logon.isSetField(NextExpectedMsgSeqNum.FIELD)) {

@@ -9,6 +9,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.apache.mina.core.filterchain.IoFilterChainBuilder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quickfix.ConfigError;
@@ -100,7 +101,11 @@ public final class FixGateway {
                         id -> new SessionLog(),
                         new SessionMessageFactory(),
                         SESSION_QUEUE_CAPACITY);
-        connector.setIoFilterChainBuilder(chain -> chain.addLast("reports", filter));
+        IoFilterChainBuilder security = new TransportSecurity(settings).createChainBuilder();
+        connector.setIoFilterChainBuilder(chain -> {
+            security.buildFilterChain(chain);
+            chain.addLast("reports", filter);
+        });
         ScheduledExecutorService refresher =
                 Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "fix-refresh"));
         GatewayMetrics metrics = new GatewayMetrics(settings, store, booker, connector::isLoggedOn);

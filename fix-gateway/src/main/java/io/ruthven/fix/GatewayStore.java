@@ -158,6 +158,18 @@ public final class GatewayStore {
         storeReports(pending, remainder.pending(), "pending amendments");
     }
 
+    void moveBacklogToUnbooked(String reason) {
+        backlog.replaceReports(reports -> {
+            storeReports(
+                    unbooked,
+                    reports.stream()
+                            .map(report -> new StoredReport(report.message(), reason))
+                            .toList(),
+                    "unbooked reports");
+            return List.of();
+        });
+    }
+
     /** Forgets the pending amendments that have taken effect. */
     void removeResolvedAmendments(ReportBooker booker, Cluster cluster) {
         pending.replaceReports(reports -> {

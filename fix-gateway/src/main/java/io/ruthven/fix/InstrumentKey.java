@@ -1,9 +1,12 @@
 package io.ruthven.fix;
 
+import io.ruthven.csv.booking.Currencies;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * The tags that identify an instrument. Symbol (55) alone is often an option's underlying or a future's product, so the
@@ -39,6 +42,8 @@ record InstrumentKey(int symbolTag, List<Integer> qualifierTags, Set<Integer> co
     private static final int MAX_REGULAR_SETTLEMENT_DAYS = 14;
 
     private static final int MAX_UNLABELLED_SETTLEMENT_DAYS = 7;
+
+    private static final Pattern CURRENCY_PAIR = Pattern.compile("([A-Z]{3})/?([A-Z]{3})");
 
     static InstrumentKey createDefault(int symbolTag, Set<Integer> ignoredTags) {
         return new InstrumentKey(
@@ -87,14 +92,38 @@ record InstrumentKey(int symbolTag, List<Integer> qualifierTags, Set<Integer> co
         String type = findConditionalValue(fields, Tags.SETTL_TYPE, isLeg);
         String date = findConditionalValue(fields, Tags.SETTL_DATE, isLeg);
         boolean isRegular = REGULAR_SETTLEMENTS.contains(type);
+        boolean hasForwardPoints = !isLeg
+                && fields.hasTag(Tags.LAST_FORWARD_POINTS)
+                && fields.getDecimal(Tags.LAST_FORWARD_POINTS).signum() != 0;
         if (date.isEmpty()) {
             return type.isEmpty() || isRegular ? "" : formatQualifier(Tags.SETTL_TYPE, type);
         }
         LocalDate lastSpotDate =
                 tradeDate.plusDays(isRegular ? MAX_REGULAR_SETTLEMENT_DAYS : MAX_UNLABELLED_SETTLEMENT_DAYS);
+        if ((!isRegular || hasForwardPoints) && mayBeCurrencyForward(fields, isLeg)) {
+            // Without a holiday calendar, a later date may be that of a spot trade or of a forward.
+            lastSpotDate = addWeekday(addWeekday(tradeDate));
+        }
         return fields.getDate(getSourceTag(Tags.SETTL_DATE, isLeg)).isAfter(lastSpotDate)
                 ? formatQualifier(Tags.SETTL_DATE, date)
                 : "";
+    }
+
+    private boolean mayBeCurrencyForward(FieldList fields, boolean isLeg) {
+        Matcher pair = CURRENCY_PAIR.matcher(fields.getText(symbolTag));
+        return pair.matches()
+                && Currencies.isKnownCode(pair.group(1))
+                && Currencies.isKnownCode(pair.group(2))
+                && !fields.findText(getSourceTag(Tags.SECURITY_TYPE, isLeg)).equals("FXSPOT");
+    }
+
+    private static LocalDate addWeekday(LocalDate date) {
+        return date.plusDays(
+                switch (date.getDayOfWeek()) {
+                    case FRIDAY -> 3;
+                    case SATURDAY -> 2;
+                    default -> 1;
+                });
     }
 
     private static List<Integer> removeTags(List<Integer> tags, Set<Integer> ignoredTags) {

@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,8 +48,8 @@ record MapFile(
         return readFile(file, SYMBOL, INSTRUMENT_ID);
     }
 
-    /** Waits until {@code file} has not changed for a second, for a first read, which no earlier one can verify. */
-    static Path awaitWriter(Path file) {
+    /** Waits until {@code file} has not changed for a second, because nothing reveals a missing row that is new. */
+    static void awaitWriter(Path file) {
         long modifiedMs = file.toFile().lastModified();
         long ageMs = Math.max(0, System.currentTimeMillis() - modifiedMs);
         while (ageMs < QUIET_PERIOD_MS) {
@@ -62,23 +61,25 @@ record MapFile(
                 LOG.info("waiting for {}, which is being written", file);
             }
         }
-        return file;
     }
 
-    /** Returns this map with each name {@link #UNCONFIRMED} whose change from {@code previous} a truncation explains. */
-    MapFile confirmChanges(MapFile previous) {
-        Map<String, Integer> confirmedIds = new HashMap<>(ids);
-        previous.ids.keySet().forEach(name -> confirmedIds.putIfAbsent(name, UNCONFIRMED));
-        String name = unterminatedName;
-        if (name != null
-                && !(Objects.equals(ids.get(name), previous.ids.get(name))
-                        && priceFactors
-                                        .getOrDefault(name, BigDecimal.ZERO)
-                                        .compareTo(previous.priceFactors.getOrDefault(name, BigDecimal.ZERO))
-                                == 0)) {
-            confirmedIds.put(name, UNCONFIRMED);
+    /**
+     * Returns this map with each name {@link #UNCONFIRMED} that a truncation may have changed or removed.
+     *
+     * @param knownNames has the names of all earlier reads as its keys, and receives the new ones
+     */
+    MapFile confirmRows(PropertiesFile knownNames) {
+        Map<String, String> entries = new HashMap<>(knownNames.readEntries());
+        if (!entries.keySet().containsAll(ids.keySet())) {
+            ids.keySet().stream().filter(name -> !name.equals(unterminatedName)).forEach(name -> entries.put(name, ""));
+            knownNames.writeEntries(entries);
         }
-        return new MapFile(confirmedIds, priceFactors, name);
+        Map<String, Integer> confirmedIds = new HashMap<>(ids);
+        entries.keySet().forEach(name -> confirmedIds.putIfAbsent(name, UNCONFIRMED));
+        if (unterminatedName != null) {
+            confirmedIds.put(unterminatedName, UNCONFIRMED);
+        }
+        return new MapFile(confirmedIds, priceFactors, unterminatedName);
     }
 
     private static MapFile readFile(Path file, CsvColumn nameColumn, CsvColumn idColumn) {

@@ -16,21 +16,16 @@ final class NameCache {
     /** Read before {@link #names} was loaded, so the names are at least as new. */
     private volatile long referencePosition;
 
-    private MapFile accountMap;
-    private MapFile symbolMap;
+    private volatile MapFile accountMap = MapFile.EMPTY;
+    private volatile MapFile symbolMap = MapFile.EMPTY;
     private long loadedNs;
 
     NameCache(GatewaySettings settings, Cluster cluster) {
         this.settings = settings;
         this.cluster = cluster;
-        accountMap = settings.accountMapFile
-                .map(MapFile::awaitWriter)
-                .map(MapFile::readAccountMap)
-                .orElse(MapFile.EMPTY);
-        symbolMap = settings.symbolMapFile
-                .map(MapFile::awaitWriter)
-                .map(MapFile::readSymbolMap)
-                .orElse(MapFile.EMPTY);
+        settings.accountMapFile.ifPresent(MapFile::awaitWriter);
+        settings.symbolMapFile.ifPresent(MapFile::awaitWriter);
+        readMaps();
         referencePosition = cluster.fetchReferencePosition();
         names = loadNames();
         loadedNs = System.nanoTime();
@@ -57,20 +52,20 @@ final class NameCache {
             return false;
         }
         try {
-            accountMap = settings.accountMapFile
-                    .map(MapFile::readAccountMap)
-                    .orElse(MapFile.EMPTY)
-                    .confirmChanges(accountMap);
-            symbolMap = settings.symbolMapFile
-                    .map(MapFile::readSymbolMap)
-                    .orElse(MapFile.EMPTY)
-                    .confirmChanges(symbolMap);
+            readMaps();
             names = loadNames();
         } catch (RuntimeException e) {
             LOG.warn("cannot reload account names and symbols; keeping the previous ones: {}", e.getMessage());
         }
         loadedNs = System.nanoTime();
         return true;
+    }
+
+    private void readMaps() {
+        settings.accountMapFile.ifPresent(file -> accountMap =
+                MapFile.readAccountMap(file).confirmRows(new PropertiesFile(settings.getSessionPath("account-names"))));
+        settings.symbolMapFile.ifPresent(file -> symbolMap = MapFile.readSymbolMap(file)
+                .confirmRows(new PropertiesFile(settings.getSessionPath("instrument-names"))));
     }
 
     private NameDirectory loadNames() {

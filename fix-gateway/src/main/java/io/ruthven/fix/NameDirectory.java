@@ -104,7 +104,7 @@ record NameDirectory(
     private static String describeFailure(@Nullable Integer id, String kind) {
         if (id != null && id == MapFile.UNCONFIRMED) {
             return "has a row in the " + kind + " map that was removed or lacks its line end;"
-                    + " complete the file, or restart the gateway to accept it";
+                    + " complete the file, or accept a removal by deleting the store's ." + kind + "-names file";
         }
         return (id == null ? "names no " : "names more than one ") + kind;
     }

@@ -3,6 +3,7 @@ package io.ruthven.fix;
 import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
 import java.util.ArrayDeque;
@@ -20,8 +21,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the originals of one batch of copies and amendments. A fill's ID contains its Side as the venue sent it, and a
- * venue may resend or amend a short sale as a plain sale, so such a report has candidate commands for each Side code of
+ * Finds the originals of one batch of fills and amendments. A fill's ID contains its Side as the venue sent it, and a
+ * venue may repeat or amend a short sale as a plain sale, so each report has candidate commands for each Side code of
  * its direction.
  */
 final class OriginalResolver {
@@ -40,9 +41,7 @@ final class OriginalResolver {
     List<Command> selectCommands(List<List<Command>> reports) {
         List<Command> commands = new ArrayList<>(reports.size());
         reports.forEach(candidates -> commands.add(candidates.get(0)));
-        if (reports.stream().allMatch(candidates -> candidates.size() == 1)) {
-            return commands;
-        }
+
         reports.stream()
                 .filter(candidates -> candidates.size() == 1)
                 .forEach(candidates -> addCommand(candidates.get(0)));
@@ -65,10 +64,33 @@ final class OriginalResolver {
         return amendment == null || findBooking(amendment.originalId()).isPresent();
     }
 
+    /** Legs are matched by their numbers, so an amendment of some of a group's legs would change the wrong ones. */
+    Optional<String> findLegMismatch(Command command) {
+        if (!(command instanceof Group group)
+                || !(group.members().get(group.members().size() - 1) instanceof Amendment lastLeg)) {
+            return Optional.empty();
+        }
+        if (!hasOriginal(command)) {
+            // The cluster compares the instrument of a pending cancel, but a correction may replace the instrument.
+            return lastLeg instanceof Correction
+                    ? Optional.of("corrects a spread that is not booked; replay it after its original")
+                    : Optional.empty();
+        }
+        boolean hasEqualLegCount = findBooking(lastLeg.originalId()).isPresent()
+                && ReportMapper.replaceLegNumber(
+                                lastLeg.originalId(), group.members().size() + 1)
+                        .flatMap(this::findBooking)
+                        .isEmpty();
+        return hasEqualLegCount
+                ? Optional.empty()
+                : Optional.of(
+                        "has another number of legs than its original; amend the legs with ruthven load fills, and dismiss it");
+    }
+
     private void startLookups(List<Command> candidates) {
         Amendment amendment = findAmendment(candidates.get(0));
         if (amendment == null) {
-            candidates.forEach(candidate -> startLookup(getId(candidate)));
+            candidates.stream().skip(1).forEach(candidate -> startLookup(getId(candidate)));
         } else {
             startLookup(amendment.originalId());
         }
@@ -76,8 +98,10 @@ final class OriginalResolver {
 
     private Command selectFill(List<Command> candidates) {
         return candidates.stream()
+                .skip(1)
                 .filter(candidate -> findBooking(getId(candidate)).isPresent())
                 .findFirst()
+                .filter(candidate -> findBooking(getId(candidates.get(0))).isEmpty())
                 .orElse(candidates.get(0));
     }
 
@@ -123,7 +147,9 @@ final class OriginalResolver {
     }
 
     private void addCommand(Command command) {
-        lookups.put(getId(command), CompletableFuture.completedFuture(Optional.of(command)));
+        for (Command member : command instanceof Group group ? group.members() : List.of(command)) {
+            lookups.put(getId(member), CompletableFuture.completedFuture(Optional.of(member)));
+        }
     }
 
     private Optional<Command> findBooking(FillId id) {

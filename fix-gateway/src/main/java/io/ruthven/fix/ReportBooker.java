@@ -10,10 +10,12 @@ import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +33,9 @@ final class ReportBooker {
 
     private record MappedReport(String message, List<Command> candidates) {}
 
-    private record Submission(String message, Command command, CompletableFuture<Result> result) {}
+    private record ResolvedReport(String message, Command command, Optional<String> refusal) {}
+
+    private record Submission(ResolvedReport report, CompletableFuture<Result> result) {}
 
     private final GatewaySettings settings;
     private final Cluster cluster;
@@ -56,7 +60,7 @@ final class ReportBooker {
         exchanges = new ExchangeRegistry(settings);
     }
 
-    /** Looks for booked copies of every report, and ends each wait with an exception after the client's timeout. */
+    /** Ends each wait with an exception after the client's timeout. */
     void enableReplayMode() {
         isReplay = true;
     }
@@ -86,24 +90,44 @@ final class ReportBooker {
         skippedCount.addAndGet(
                 messages.size() - (long) reports.size() - remainder.unbooked().size());
         exchanges.persistChanges();
-        List<List<Command>> candidates =
-                reports.stream().map(MappedReport::candidates).toList();
-        List<Command> commands = retryRequest(
-                "cannot look up the originals of copies and amendments",
-                () -> new OriginalResolver(cluster).selectCommands(candidates));
-        List<Submission> submissions = new ArrayList<>(commands.size());
-        for (int index = 0; index < commands.size(); index++) {
-            submissions.add(submitCommand(reports.get(index).message(), commands.get(index)));
-            // A command that the cluster's version lacks is submitted again in an older form, before any later one.
-            if (commands.get(index).getMinVersion() > acceptedVersion) {
-                awaitResults(submissions, remainder);
-                submissions.clear();
-            }
+        for (int start = 0; start < reports.size(); start += Cluster.MAX_SUBMISSION_COUNT) {
+            List<MappedReport> chunk =
+                    reports.subList(start, Math.min(start + Cluster.MAX_SUBMISSION_COUNT, reports.size()));
+            bookResolvedReports(
+                    retryRequest("cannot look up the originals of fills and amendments", () -> resolveReports(chunk)),
+                    remainder);
         }
-        awaitResults(submissions, remainder);
         unbookedCount.addAndGet(
                 remainder.unbooked().size() + (long) remainder.pending().size());
         return remainder;
+    }
+
+    private List<ResolvedReport> resolveReports(List<MappedReport> reports) {
+        OriginalResolver resolver = new OriginalResolver(cluster);
+        List<Command> commands = resolver.selectCommands(
+                reports.stream().map(MappedReport::candidates).toList());
+        return IntStream.range(0, reports.size())
+                .mapToObj(index -> new ResolvedReport(
+                        reports.get(index).message(),
+                        commands.get(index),
+                        resolver.findLegMismatch(commands.get(index))))
+                .toList();
+    }
+
+    private void bookResolvedReports(List<ResolvedReport> reports, Remainder remainder) {
+        List<ResolvedReport> unsent = new ArrayList<>();
+        for (ResolvedReport report : reports) {
+            report.refusal()
+                    .ifPresentOrElse(
+                            reason -> remainder.unbooked().add(new StoredReport(report.message(), reason)),
+                            () -> unsent.add(report));
+            // A command that the cluster's version lacks is submitted again in an older form, before any later one.
+            if (report.command().getMinVersion() > acceptedVersion) {
+                awaitResults(submitReports(unsent), remainder);
+                unsent.clear();
+            }
+        }
+        awaitResults(submitReports(unsent), remainder);
     }
 
     /** Submits a pending amendment once its original exists, and returns whether it has taken effect. Thread-safe. */
@@ -115,7 +139,7 @@ final class ReportBooker {
         OriginalResolver resolver = new OriginalResolver(cluster);
         Command command =
                 resolver.selectCommands(List.of(reports.get(0).candidates())).get(0);
-        if (!resolver.hasOriginal(command)) {
+        if (!resolver.hasOriginal(command) || resolver.findLegMismatch(command).isPresent()) {
             return false;
         }
         Result result = resubmitOlderForms(command, Futures.awaitResult(cluster.submit(command)));
@@ -138,7 +162,7 @@ final class ReportBooker {
         List<MappedReport> reports = new ArrayList<>(messages.size());
         for (String message : messages) {
             try {
-                List<Command> candidates = mapper.mapReport(message, isReplay);
+                List<Command> candidates = mapper.mapReport(message);
                 if (!candidates.isEmpty()) {
                     reports.add(new MappedReport(message, candidates));
                 }
@@ -149,8 +173,12 @@ final class ReportBooker {
         return reports;
     }
 
-    private Submission submitCommand(String message, Command command) {
-        return new Submission(message, command, cluster.submit(command));
+    private List<Submission> submitReports(List<ResolvedReport> reports) {
+        List<CompletableFuture<Result>> results =
+                cluster.submitAll(reports.stream().map(ResolvedReport::command).toList());
+        return IntStream.range(0, reports.size())
+                .mapToObj(index -> new Submission(reports.get(index), results.get(index)))
+                .toList();
     }
 
     private void awaitResults(List<Submission> submissions, Remainder remainder) {
@@ -162,7 +190,8 @@ final class ReportBooker {
             awaitRetry(
                     "the cluster has not acknowledged " + unknown.size() + " reports: " + reason.getDescription(),
                     reason != Reason.CLIENT_CLOSED && reason != Reason.HISTORY_CONFLICT);
-            unknown.replaceAll(submission -> submitCommand(submission.message(), submission.command()));
+            unknown = new ArrayList<>(
+                    submitReports(unknown.stream().map(Submission::report).toList()));
             unknown.removeIf(submission -> tryCountResult(submission, remainder));
         }
         if (cancelledCount.get() > previousCancelledCount) {
@@ -176,9 +205,10 @@ final class ReportBooker {
     private boolean tryCountResult(Submission submission, Remainder remainder) {
         Result result = Futures.awaitResult(submission.result());
         if (result.isSuccess()) {
-            acceptedVersion = Math.max(acceptedVersion, submission.command().getMinVersion());
+            acceptedVersion =
+                    Math.max(acceptedVersion, submission.report().command().getMinVersion());
         }
-        result = resubmitOlderForms(submission.command(), result);
+        result = resubmitOlderForms(submission.report().command(), result);
         if (result.isSuccess()) {
             identityGuard.recordSettings();
         }
@@ -189,9 +219,10 @@ final class ReportBooker {
         if (!result.isSuccess()) {
             remainder
                     .unbooked()
-                    .add(new StoredReport(submission.message(), result.status().getLabel() + ": " + description));
+                    .add(new StoredReport(
+                            submission.report().message(), result.status().getLabel() + ": " + description));
         } else if (result.reason() == Reason.PENDING) {
-            remainder.pending().add(new StoredReport(submission.message(), "pending: " + description));
+            remainder.pending().add(new StoredReport(submission.report().message(), "pending: " + description));
         } else {
             (result.status() == Status.APPLIED ? appliedCount : duplicateCount).incrementAndGet();
             if (result.reason() == Reason.CANCELLED) {

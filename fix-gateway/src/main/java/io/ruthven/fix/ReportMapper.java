@@ -98,10 +98,9 @@ final class ReportMapper {
      * Returns no command if the report changes no position, or else the candidates of {@link OriginalResolver}, the one
      * with the report's own Side first.
      *
-     * @param isDelayed whether a copy of the report may have been booked since it arrived
      * @throws UnbookableReportException if the report cannot be mapped
      */
-    List<Command> mapReport(String message, boolean isDelayed) {
+    List<Command> mapReport(String message) {
         FieldList body = FieldList.parse(message);
         if (settings.validatesChecksum
                 && body.getDecimal(Tags.CHECK_SUM).intValue() != MessageUtils.checksum(message)) {
@@ -109,10 +108,8 @@ final class ReportMapper {
         }
         checkCompId(body, Tags.SENDER_COMP_ID, settings.sessionId.getTargetCompID());
         checkCompId(body, Tags.TARGET_COMP_ID, settings.sessionId.getSenderCompID());
-        boolean mayBeBooked = isDelayed || isCopy(body);
         if (body.getText(Tags.MSG_TYPE).equals(XML_MESSAGE)) {
             body = unwrapMessage(body);
-            mayBeBooked |= isCopy(body);
         }
         String messageType = body.getText(Tags.MSG_TYPE);
         if (INFORMATIONAL_TYPES.contains(messageType)) {
@@ -122,7 +119,7 @@ final class ReportMapper {
             throw new UnbookableReportException("message type \"" + messageType + "\" is not supported");
         }
         try {
-            return mapExecutionReport(body, mayBeBooked);
+            return mapExecutionReport(body);
         } catch (InvalidCommandException e) {
             throw new UnbookableReportException(String.valueOf(e.getMessage()));
         }
@@ -135,11 +132,6 @@ final class ReportMapper {
         }
     }
 
-    private static boolean isCopy(FieldList message) {
-        return message.findText(Tags.POSS_DUP_FLAG).equals("Y")
-                || message.findText(Tags.POSS_RESEND).equals("Y");
-    }
-
     private static FieldList unwrapMessage(FieldList wrapper) {
         String data = wrapper.getText(Tags.XML_DATA);
         if (!data.startsWith(WRAPPER_START)
@@ -149,7 +141,7 @@ final class ReportMapper {
         return FieldList.parse(data.substring(WRAPPER_START.length(), data.length() - WRAPPER_END.length()));
     }
 
-    private List<Command> mapExecutionReport(FieldList body, boolean mayBeBooked) {
+    private List<Command> mapExecutionReport(FieldList body) {
         Action action = selectAction(body);
         if (action == Action.NONE) {
             checks.checkOrderEvent(body);
@@ -183,7 +175,7 @@ final class ReportMapper {
         boolean isGroup = isSpread && settings.multilegMode == MultilegMode.GROUP;
         LocalDate tradeDate = getTradeDate(body);
         List<Command> candidates = new ArrayList<>(1);
-        for (IdSides sides : listIdSides(action, body, mayBeBooked)) {
+        for (IdSides sides : listIdSides(action, body)) {
             candidates.add(
                     isGroup
                             ? mapLegs(action, body, tradeDate, sides)
@@ -192,13 +184,11 @@ final class ReportMapper {
         return candidates;
     }
 
-    private List<IdSides> listIdSides(Action action, FieldList body, boolean mayBeBooked) {
+    private List<IdSides> listIdSides(Action action, FieldList body) {
         String side = body.findText(Tags.SIDE);
         List<String> sides = BUY_SIDES.contains(side) ? BUY_SIDES : SELL_SIDES;
         IdSides stated = new IdSides(side, side);
-        if ((action == Action.FILL && !mayBeBooked)
-                || !settings.fillIdTags.contains(Tags.SIDE)
-                || !sides.contains(side)) {
+        if (!settings.fillIdTags.contains(Tags.SIDE) || !sides.contains(side)) {
             return List.of(stated);
         }
         List<IdSides> candidates = new ArrayList<>(List.of(stated));
@@ -296,6 +286,14 @@ final class ReportMapper {
             }
         }
         return new FillId(date, settings.source, text.toString());
+    }
+
+    /** Returns nothing if the ID would be too long, so that no such leg can exist. */
+    static Optional<FillId> replaceLegNumber(FillId legId, int legNumber) {
+        String prefix = legId.text().substring(0, legId.text().lastIndexOf('#') + 1);
+        return Optional.of(prefix + legNumber)
+                .filter(text -> text.length() <= FillId.MAX_TEXT_LENGTH)
+                .map(text -> new FillId(legId.tradeDate(), legId.source(), text));
     }
 
     private LocalDate getTradeDate(FieldList body) {

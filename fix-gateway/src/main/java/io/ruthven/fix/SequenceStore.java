@@ -28,6 +28,7 @@ final class SequenceStore implements MessageStore {
     private static final Logger LOG = LoggerFactory.getLogger(SequenceStore.class);
     private static final long SCHEDULE_STEP_MS = TimeUnit.MINUTES.toMillis(1);
 
+    private static final long END_TIME_TOLERANCE_MS = TimeUnit.SECONDS.toMillis(10);
     private static final int MAX_EARLY_REPORT_COUNT = 65_536;
 
     private final GatewaySettings settings;
@@ -41,6 +42,9 @@ final class SequenceStore implements MessageStore {
     private volatile Phase phase;
     private volatile boolean hasLogon;
     private boolean hasFailed;
+
+    /** Whether the latest {@link #reset} recorded a gap. */
+    private boolean hasResetGap;
 
     /** The latest connection that has logged on in this sequence, even if it has closed. */
     private volatile ReportFilter.@Nullable Connection connection;
@@ -76,6 +80,8 @@ final class SequenceStore implements MessageStore {
                     "the cluster was restored or rolled back and lacks history " + history
                             + "; only the current sequence is requested again");
             persistGaps();
+            store.moveBacklogToUnbooked(
+                    "follows reports that a restore or rollback lost; replay it once they are booked again");
             file.replaceState(state -> state.withInbound(phase == Phase.UNUSED ? phase : Phase.OPEN, 1)
                     .withHistory(cluster.getHistoryToken()));
             store.deleteReplayHistory();
@@ -183,8 +189,24 @@ final class SequenceStore implements MessageStore {
         hasLogon = isReceived;
     }
 
+    /** Ignores a Logout before the scheduled end, as at a restart of the venue, because more reports may follow it. */
     void markComplete() {
-        phase = Phase.COMPLETE;
+        Calendar now = SystemTime.getUtcCalendar();
+        if (schedule.isNonStopSession()
+                || !schedule.isSameSession(
+                        now, SystemTime.getUtcCalendar(now.getTimeInMillis() + END_TIME_TOLERANCE_MS))) {
+            phase = Phase.COMPLETE;
+        }
+    }
+
+    /** Follows the {@link #reset} for a Logon with ResetSeqNumFlag, which discards reports even of an unused sequence. */
+    synchronized void recordAnnouncedReset() {
+        if (!hasResetGap && !settings.trustsLogout) {
+            addGap(
+                    "messages before the sequence of " + file.getState().creationTime(),
+                    "the venue's Logon with ResetSeqNumFlag discards any report that it had created; see RuthvenTrustLogout");
+            persistGaps();
+        }
     }
 
     void recordGap(int first, int last, String cause) {
@@ -203,6 +225,7 @@ final class SequenceStore implements MessageStore {
     @Override
     public synchronized void reset() {
         String range = describeRange("from " + nextInbound.get());
+        hasResetGap = true;
         if (phase == Phase.OPEN) {
             addGap(range, "the sequence numbers were reset without a final Logout from the venue");
         } else if (hasSkippedSession()) {
@@ -211,6 +234,8 @@ final class SequenceStore implements MessageStore {
             addGap(
                     range,
                     "the reset discards any report that the venue created after its Logout; see RuthvenTrustLogout");
+        } else {
+            hasResetGap = false;
         }
         commitReports(true);
         file.replaceState(state -> SessionState.createInitial(state.history()));

@@ -7,8 +7,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import quickfix.FileUtil;
+import quickfix.MessageUtils;
+import quickfix.SessionID;
 
 /**
  * Finds a session's directories in a {@code FileStorePath}, which several sessions may share. Each is named {@code
@@ -19,6 +25,12 @@ record StoreLayout(GatewaySettings settings) {
     static final String PENDING = "pending";
     static final String GAPS = "gaps";
     static final String BACKLOG = "backlog";
+
+    private static final List<Function<SessionID, String>> OPTIONAL_ID_PARTS = List.of(
+            SessionID::getSenderSubID,
+            SessionID::getSenderLocationID,
+            SessionID::getTargetSubID,
+            SessionID::getTargetLocationID);
 
     /** Refuses a new session beside another one's entries, which a change of the CompIDs would otherwise hide. */
     void checkNewSession() throws IOException {
@@ -41,11 +53,10 @@ record StoreLayout(GatewaySettings settings) {
     /** Moves the session's entries out of the directories of every source. A crash can only repeat an entry. */
     ReportFiles openDirectory(String kind) throws IOException {
         ReportFiles files = new ReportFiles(settings.getSessionPath(kind));
-        boolean isOnlySession = listOtherSessionsPaths("state").isEmpty()
-                && listOtherSessionsPaths("targetseqnums").isEmpty();
+        List<String> otherSessions = listOtherSessions();
         for (Path directory : listPaths(kind + "-\\d+")) {
-            boolean isDefaultOwner = isOnlySession || directory.equals(getSourcePath(kind));
-            Predicate<StoredReport> isOwn = entry -> belongsToSession(entry, isDefaultOwner);
+            boolean isDefaultOwner = otherSessions.isEmpty() || directory.equals(getSourcePath(kind));
+            Predicate<StoredReport> isOwn = entry -> belongsToSession(entry, isDefaultOwner, otherSessions);
             ReportFiles sourceFiles = new ReportFiles(directory);
             if (sourceFiles.readReports().stream().anyMatch(isOwn)) {
                 sourceFiles.replaceReports(entries -> {
@@ -68,18 +79,49 @@ record StoreLayout(GatewaySettings settings) {
         return directories;
     }
 
-    /** A gap or a damaged line has no CompIDs, so {@code isDefaultOwner} decides. */
-    private boolean belongsToSession(StoredReport entry, boolean isDefaultOwner) {
+    /** {@code isDefaultOwner} decides for a gap or a damaged line, and among sessions that the header does not distinguish. */
+    private boolean belongsToSession(StoredReport entry, boolean isDefaultOwner, List<String> otherSessions) {
         Map<Integer, String> fields = new HashMap<>();
         for (FieldCursor cursor = new FieldCursor(entry.message()); cursor.nextField(); ) {
             fields.putIfAbsent(cursor.tag, entry.message().substring(cursor.valueStart, cursor.valueEnd));
         }
         String sender = fields.get(Tags.SENDER_COMP_ID);
         String target = fields.get(Tags.TARGET_COMP_ID);
-        return (sender == null || target == null)
-                ? isDefaultOwner
-                : (sender.equals(settings.sessionId.getTargetCompID())
-                        && target.equals(settings.sessionId.getSenderCompID()));
+        if (sender == null || target == null) {
+            return isDefaultOwner;
+        }
+        SessionID own = settings.sessionId;
+        if (!sender.equals(own.getTargetCompID()) || !target.equals(own.getSenderCompID())) {
+            return false;
+        }
+        if (otherSessions.stream().noneMatch(this::hasOwnCompIds)) {
+            return true;
+        }
+        SessionID stated = MessageUtils.getReverseSessionID(entry.message());
+        return isDefaultOwner
+                && !otherSessions.contains(FileUtil.sessionIdFileName(stated))
+                && OPTIONAL_ID_PARTS.stream()
+                        .allMatch(part -> part.apply(own).isEmpty()
+                                || part.apply(stated).isEmpty()
+                                || part.apply(own).equals(part.apply(stated)));
+    }
+
+    /** A session's file name appends its SubIDs and LocationIDs with an underscore, and its qualifier with a hyphen. */
+    private boolean hasOwnCompIds(String sessionName) {
+        return sessionName.matches(Stream.of(settings.sessionId.getSenderCompID(), settings.sessionId.getTargetCompID())
+                .map(compId -> "-" + Pattern.quote(compId.replaceAll("[^a-zA-Z0-9.-]", "_")) + "(_.*)?")
+                .collect(Collectors.joining("", "[^-]*", "(-.*)?")));
+    }
+
+    private List<String> listOtherSessions() throws IOException {
+        List<String> names = new ArrayList<>();
+        for (String suffix : List.of("state", "targetseqnums")) {
+            for (Path path : listOtherSessionsPaths(suffix)) {
+                String fileName = String.valueOf(path.getFileName());
+                names.add(fileName.substring(0, fileName.lastIndexOf('.')));
+            }
+        }
+        return names;
     }
 
     private Path getSourcePath(String kind) {

@@ -31,6 +31,7 @@ final class Tags {
     static final int LEAVES_QTY = 151;
     static final int SECURITY_TYPE = 167;
     static final int ORDER_QTY_2 = 192;
+    static final int LAST_FORWARD_POINTS = 195;
     static final int MATURITY_MONTH_YEAR = 200;
     static final int STRIKE_PRICE = 202;
     static final int SECURITY_EXCHANGE = 207;

@@ -9,6 +9,7 @@ import java.security.KeyStore;
 import java.util.List;
 import java.util.Properties;
 import java.util.regex.Pattern;
+import org.apache.mina.core.filterchain.IoFilterChainBuilder;
 import org.jspecify.annotations.Nullable;
 import quickfix.Acceptor;
 import quickfix.ConfigError;
@@ -77,13 +78,15 @@ record TransportSecurity(GatewaySettings settings) {
         }
     }
 
-    /** The public authorities vouch only for host names, and QuickFIX/J names an IP address by an unauthenticated lookup. */
+    /** The public authorities vouch only for host names. */
     private void secureInitiator() throws ConfigError {
         if (settings.checksHostName) {
-            settings.setDefault(SSLSupport.SETTING_ENDPOINT_IDENTIFICATION_ALGORITHM, "HTTPS");
+            // An empty value would disable the check.
+            settings.sessionSettings.setString(
+                    settings.sessionId, SSLSupport.SETTING_ENDPOINT_IDENTIFICATION_ALGORITHM, "HTTPS");
         }
         if (getSetting(SSLSupport.SETTING_TRUST_STORE_NAME).isEmpty()) {
-            if (!settings.checksHostName || connectsByIpAddress()) {
+            if (!settings.checksHostName || listHosts().stream().anyMatch(VenueSslFilter::isIpAddress)) {
                 throw settings.createError("the venue's certificate cannot be verified without its host name; set "
                         + SSLSupport.SETTING_TRUST_STORE_NAME);
             }
@@ -92,11 +95,29 @@ record TransportSecurity(GatewaySettings settings) {
         }
     }
 
-    private boolean connectsByIpAddress() throws ConfigError {
+    private List<String> listHosts() throws ConfigError {
         Properties properties = getProperties();
         return properties.stringPropertyNames().stream()
                 .filter(key -> key.startsWith(Initiator.SETTING_SOCKET_CONNECT_HOST))
-                .anyMatch(key -> properties.getProperty(key).matches("[\\d.]+|.*:.*"));
+                .sorted()
+                .map(key -> properties.getProperty(key).strip())
+                .toList();
+    }
+
+    /** Returns what installs a {@link VenueSslFilter} on each connection, if the session verifies the venue's certificate. */
+    IoFilterChainBuilder createChainBuilder() throws ConfigError {
+        if (!isEnabled(SSLSupport.SETTING_USE_SSL)
+                || (settings.isAcceptor && !isEnabled(SSLSupport.SETTING_NEED_CLIENT_AUTH))) {
+            return IoFilterChainBuilder.NOOP;
+        }
+        try {
+            return VenueSslFilter.createChainBuilder(
+                    SSLSupport.getSslConfig(settings.sessionSettings, settings.sessionId),
+                    !getSetting(SSLSupport.SETTING_KEY_STORE_NAME).isEmpty(),
+                    settings.isAcceptor ? List.of() : listHosts());
+        } catch (IOException | GeneralSecurityException e) {
+            throw settings.createError(String.join(" or ", STORE_KEYS) + " cannot be loaded: " + e.getMessage());
+        }
     }
 
     private void secureAcceptor() throws ConfigError {

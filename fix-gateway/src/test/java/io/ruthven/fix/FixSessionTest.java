@@ -14,6 +14,8 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -130,6 +132,32 @@ class FixSessionTest {
             venue.awaitDelivery(2);
         }
         assertThat(openStore().listGaps()).hasSize(expectedGapCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'',1", "RuthvenTrustLogout=Y,0"})
+    void resetInTheFirstLogonOfASequenceIsAGap(String setting, int expectedGapCount) throws Exception {
+        try (ScriptedVenue venue = new ScriptedVenue(directory, cluster, setting)) {
+            venue.acceptConnection();
+            venue.sendMessage("A", 1, "98=0|108=30|141=Y|");
+            venue.awaitDelivery(2);
+        }
+
+        assertThat(openStore().listGaps()).hasSize(expectedGapCount);
+    }
+
+    @Test
+    void logoutLongBeforeTheScheduledEndLeavesTheSequenceOpen() throws Exception {
+        LocalTime now = LocalTime.now(ZoneOffset.UTC);
+        String schedule = "NonStopSession=N%nStartTime=%tT%nEndTime=%tT".formatted(now.minusHours(2), now.plusHours(2));
+        try (ScriptedVenue venue = new ScriptedVenue(directory, cluster, schedule).acceptLogon(1)) {
+            venue.sendMessage("5", 2, "");
+            venue.awaitDisconnect();
+        }
+
+        try (SessionStateFile file = SessionStateFile.open(GatewayFixture.loadSettings(directory))) {
+            assertThat(file.getState().phase()).isEqualTo(SessionState.Phase.OPEN);
+        }
     }
 
     @Test

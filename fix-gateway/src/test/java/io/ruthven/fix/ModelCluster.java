@@ -6,6 +6,7 @@ import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
@@ -17,11 +18,15 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** A cluster in memory that books each identity once, and that a test can stop or restore. */
 final class ModelCluster implements Cluster {
     final Map<FillId, Booking> bookings = new ConcurrentHashMap<>();
     final List<String> appliedIds = new CopyOnWriteArrayList<>();
+    final AtomicInteger timeoutCount = new AtomicInteger();
+    final AtomicReference<Runnable> beforeNextSubmission = new AtomicReference<>(() -> {});
     volatile List<Instrument> instruments = new GatewayFixture().fetchInstruments();
     volatile boolean isAvailable = true;
     volatile int version = 2;
@@ -46,8 +51,11 @@ final class ModelCluster implements Cluster {
 
     @Override
     public CompletableFuture<Result> submit(Command command) {
+        beforeNextSubmission.getAndSet(() -> {}).run();
         return CompletableFuture.completedFuture(
-                isAvailable ? applyBooking((Booking) command) : Result.ofUnknown(Reason.NO_QUORUM));
+                isAvailable && timeoutCount.getAndDecrement() <= 0
+                        ? applyCommand(command)
+                        : Result.ofUnknown(Reason.NO_QUORUM));
     }
 
     @Override
@@ -83,6 +91,12 @@ final class ModelCluster implements Cluster {
     @Override
     public boolean containsHistory(HistoryToken token) {
         return token.clusterId().equals(clusterId);
+    }
+
+    private Result applyCommand(Command command) {
+        return command instanceof Group group
+                ? group.members().stream().map(this::applyBooking).toList().get(0)
+                : applyBooking((Booking) command);
     }
 
     private Result applyBooking(Booking booking) {

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -32,6 +33,9 @@ class ReportBookerTest {
     private static final String FILL = "17=E1|150=F|" + PURCHASE;
     private static final String SALE = PURCHASE.replace("54=1", "54=2");
     private static final String SHORT_SALE = PURCHASE.replace("54=1", "54=5");
+    private static final String FIRST_LEG = "600=IBM|624=1|1418=10|637=100|";
+    private static final String SECOND_LEG = "600=KO|624=2|1418=10|637=99|";
+    private static final String SPREAD = "17=S1|150=F|442=3|" + PURCHASE + "555=2|" + FIRST_LEG + SECOND_LEG;
     private static final String SYMBOL_MAP = "RuthvenSymbolMap=symbols.csv";
 
     private final ModelCluster cluster = new ModelCluster();
@@ -191,7 +195,7 @@ class ReportBookerTest {
     @ValueSource(strings = {"KO,11,\n", "KO,11,\nIBM,10,", "KO,11,\nIBM,10,0.2"})
     void truncatedSymbolMapIsNotUsed(String truncatedRows) throws Exception {
         String header = "symbol,instrument_id,price_factor\n";
-        Path file = Files.writeString(directory.resolve("symbols.csv"), header + "KO,11,\nIBM,10,0.25");
+        Path file = Files.writeString(directory.resolve("symbols.csv"), header + "KO,11,\nIBM,10,0.25\n");
         GatewaySettings settings = GatewayFixture.loadSettings(directory, SYMBOL_MAP);
         NameCache names = new NameCache(settings, cluster);
         ReportBooker booker = new ReportBooker(settings, cluster, names);
@@ -211,10 +215,23 @@ class ReportBookerTest {
 
     /** Two sessions of one source could report a short sale with different codes, and neither marks it as a copy. */
     @Test
-    @Tag("known-issue")
     void unmarkedRepeatWithAnotherSellCodeIsADuplicate() throws Exception {
         bookReports(createBooker(), "17=E1|150=F|" + SHORT_SALE);
+
+        assertThat(bookReports(
+                        createBooker(), "17=E1|150=F|" + SALE, "17=E2|150=F|" + SALE, "17=E2|150=F|" + SHORT_SALE))
+                .isEmpty();
+        assertThat(cluster.appliedIds).containsExactly("E1:5", "E2:2");
+    }
+
+    /** The second session books its copy between the first one's lookup and submission. */
+    @Test
+    @Tag("known-issue")
+    void simultaneousRepeatWithAnotherSellCodeIsADuplicate() throws Exception {
+        ReportBooker secondSession = createBooker();
+        cluster.beforeNextSubmission.set(() -> bookReports(secondSession, "17=E1|150=F|" + SHORT_SALE));
         bookReports(createBooker(), "17=E1|150=F|" + SALE);
+
         assertThatThrownBy(() -> assertThat(cluster.appliedIds).containsExactly("E1:5"))
                 .isInstanceOf(AssertionError.class)
                 .hasMessageContaining("E1:2");
@@ -222,15 +239,104 @@ class ReportBookerTest {
 
     /** The file's writer has stalled within the factor 0.25 since before the gateway's start. */
     @Test
-    @Tag("known-issue")
     void symbolMapThatIsTruncatedAtTheStartIsNotUsed() throws Exception {
-        Path file =
-                Files.writeString(directory.resolve("symbols.csv"), "symbol,instrument_id,price_factor\nIBM,10,0.2");
-        Files.setLastModifiedTime(file, FileTime.fromMillis(0));
-        bookReports(createBooker(SYMBOL_MAP), FILL);
-        assertThatThrownBy(() -> assertThat(cluster.bookings).isEmpty())
+        writeOldSymbolMap("IBM,10,0.2");
+
+        assertThat(bookReports(createBooker(SYMBOL_MAP), FILL))
+                .singleElement()
+                .asString()
+                .contains("line end");
+        assertThat(cluster.bookings).isEmpty();
+    }
+
+    @Test
+    void rowThatIsMissingAfterARestartNeedsConfirmation() throws Exception {
+        writeOldSymbolMap("KO,11,\nIBM,10,0.25\n");
+        createBooker(SYMBOL_MAP);
+        writeOldSymbolMap("KO,11,\n");
+        createBooker(SYMBOL_MAP);
+
+        assertThat(bookReports(createBooker(SYMBOL_MAP), FILL))
+                .singleElement()
+                .asString()
+                .contains(".instrument-names");
+        Files.delete(directory.resolve("store/FIX.4.4-FIRM-VENUE.instrument-names"));
+        assertThat(bookReports(createBooker(SYMBOL_MAP), FILL)).isEmpty();
+    }
+
+    /** A timeout ends the commands that fill the client, which then accepts the rest of the batch. */
+    @Test
+    void reportsThatTimedOutPrecedeTheRestOfTheirBatch() throws Exception {
+        cluster.timeoutCount.set(4096);
+        bookReports(
+                createBooker(),
+                IntStream.rangeClosed(0, 4096)
+                        .mapToObj(index -> "17=" + index + "|150=F|" + PURCHASE)
+                        .toArray(String[]::new));
+
+        assertThat(cluster.appliedIds.indexOf("4096:1")).isEqualTo(4096);
+    }
+
+    /** Releases 0.1.0 and 0.2.0 wrote no identity file. */
+    @Test
+    @Tag("known-issue")
+    void idSettingsCannotChangeTogetherWithTheUpgrade() throws Exception {
+        bookReports(createBooker(), FILL);
+        Files.delete(directory.resolve("store/FIX.4.4-FIRM-VENUE.identity"));
+        bookReports(createBooker("RuthvenFillIdTags=17,55"), "97=Y|" + FILL);
+
+        assertThatThrownBy(() -> assertThat(cluster.appliedIds).containsExactly("E1:1"))
                 .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("price=2.1");
+                .hasMessageContaining("E1:IBM");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "64=20260305,true",
+        "63=0|64=20260309,true",
+        "64=20260305|195=0,true",
+        "64=20260306,false",
+        "63=6|64=20260309,false",
+        "63=W1|64=20260310,false",
+        "63=0|64=20260309|195=0.0002,false"
+    })
+    void shortForwardLacksTheSpotKey(String fields, boolean isSpot) throws Exception {
+        List<String> reasons = bookReports(createBooker(), FILL.replace("IBM", "EUR/USD") + fields + "|");
+
+        assertThat(reasons).hasSize(isSpot ? 0 : 1).allMatch(reason -> reason.contains("EUR/USD|64="));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"G", "H"})
+    void amendmentOfAGroupMustListEveryLeg(String type) throws Exception {
+        ReportBooker booker = createBooker("RuthvenMultileg=group");
+        String amendment = "17=S2|19=S1|150=" + type + "|442=3|" + PURCHASE;
+
+        assertThat(bookReports(booker, SPREAD, amendment + "555=1|" + SECOND_LEG))
+                .singleElement()
+                .asString()
+                .contains("number of legs");
+        assertThat(bookReports(booker, amendment + "555=3|" + FIRST_LEG + SECOND_LEG + FIRST_LEG))
+                .hasSize(1);
+        assertThat(bookReports(booker, amendment + "555=2|" + FIRST_LEG + SECOND_LEG))
+                .isEmpty();
+        assertThat(cluster.appliedIds).containsExactly("S1:1#1", "S1:1#2", "S2:1#1", "S2:1#2");
+    }
+
+    @Test
+    void correctionThatPrecedesItsGroupIsUnbooked() throws Exception {
+        assertThat(bookReports(
+                        createBooker("RuthvenMultileg=group"),
+                        "17=S2|19=S1|150=G|442=3|" + PURCHASE + "555=1|" + SECOND_LEG))
+                .singleElement()
+                .asString()
+                .contains("replay");
+    }
+
+    private void writeOldSymbolMap(String rows) throws IOException {
+        Files.setLastModifiedTime(
+                Files.writeString(directory.resolve("symbols.csv"), "symbol,instrument_id,price_factor\n" + rows),
+                FileTime.fromMillis(0));
     }
 
     private Execution getExecution(String id) {

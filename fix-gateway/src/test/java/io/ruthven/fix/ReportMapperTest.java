@@ -240,7 +240,7 @@ class ReportMapperTest {
                         settings,
                         new NameCache(settings, new GatewayFixture()).getNames(),
                         new ExchangeRegistry(settings))
-                .mapReport(GatewayFixture.frameMessage(fields), false).stream()
+                .mapReport(GatewayFixture.frameMessage(fields)).stream()
                         .findFirst()
                         .orElse(null);
     }

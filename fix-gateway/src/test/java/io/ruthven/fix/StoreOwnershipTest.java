@@ -15,6 +15,8 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An entry stays visible to its own session, in order, until it is dismissed or in the cluster's history. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -61,6 +63,42 @@ class StoreOwnershipTest {
         assertThat(cluster.bookings).containsOnlyKeys(createId("E1:1"));
         assertThat(openStore(BROKER).listUnbooked()).containsExactly(other);
         assertThat(openStore().listUnbooked()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "TargetSubID=cash,TargetSubID=futures,7",
+        "'',TargetSubID=futures,7",
+        "SessionQualifier=cash,SessionQualifier=futures,8"
+    })
+    void sessionsWithEqualCompIdsKeepTheirOwnReports(String otherSession, String owner, int source) throws Exception {
+        openStore(otherSession).setSequenceNumbers(1, 1);
+        openStore(owner).setSequenceNumbers(1, 1);
+        new ReportFiles(directory.resolve("store/unbooked-" + source))
+                .addReports(List.of(createReport("VENUE|50=futures", "E1")));
+
+        assertThat(openStore(otherSession).replayReports(cluster).applied()).isZero();
+        assertThat(openStore(owner, "RuthvenSource=" + source)
+                        .replayReports(cluster)
+                        .applied())
+                .isOne();
+    }
+
+    @Test
+    void backlogDoesNotOvertakeTheReportsThatARestoreLost() throws Exception {
+        new ScriptedVenue(directory, cluster).acceptLogon(1).close();
+        openStore().backlog.addReports(List.of(createReport("VENUE", "E2")));
+        cluster.restoreEmptyBackup();
+        cluster.replaceClient();
+
+        try (ScriptedVenue venue = new ScriptedVenue(directory, cluster).acceptLogon(3)) {
+            venue.sendFill(1, "E1");
+            venue.sendFill(2, "E2");
+            waitUntil(() -> cluster.appliedIds.size() == 2);
+        }
+
+        assertThat(cluster.appliedIds).containsExactly("E1:1", "E2:1");
+        assertThat(openStore().replayReports(cluster)).isEqualTo(new ReportCounts(0, 1, 0, 0));
     }
 
     @Test

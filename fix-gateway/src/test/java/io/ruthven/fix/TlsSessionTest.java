@@ -41,19 +41,34 @@ class TlsSessionTest {
     @BeforeAll
     static void createKeyStores() throws Exception {
         for (String name : List.of("gateway", "venue", "foreign")) {
-            List<String> command = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/keytool"));
-            command.addAll(List.of("-genkeypair", "-keyalg", "EC", "-dname", "CN=test", "-storepass", PASSWORD));
-            command.addAll(List.of("-keystore", keyDirectory.resolve(name).toString()));
-            assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+            createKeyStore(name);
         }
+        createKeyStore("expired", "-startdate", "-2d", "-validity", "1", "-ext", "san=dns:localhost");
+        createKeyStore("address", "-ext", "san=ip:127.0.0.1");
+        createKeyStore("name", "-ext", "san=dns:localhost");
+    }
+
+    private static void createKeyStore(String name, String... options) throws Exception {
+        List<String> command = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/keytool"));
+        command.addAll(List.of("-genkeypair", "-keyalg", "EC", "-dname", "CN=test", "-storepass", PASSWORD));
+        command.addAll(List.of("-keystore", keyDirectory.resolve(name).toString()));
+        command.addAll(List.of(options));
+        assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
     }
 
     @ParameterizedTest
-    @CsvSource({"venue,VENUE,true", "foreign,VENUE,false", "venue,UNKNOWN,false"})
+    @CsvSource({
+        "venue,venue,VENUE,true",
+        "foreign,venue,VENUE,false",
+        "venue,venue,UNKNOWN,false",
+        "expired,expired,VENUE,false"
+    })
     void acceptsOnlyTheVenuesCertificateAndCompId(
-            String keyStoreName, String compId, boolean isAccepted, @TempDir Path directory) throws Exception {
+            String keyStoreName, String trustStoreName, String compId, boolean isAccepted, @TempDir Path directory)
+            throws Exception {
         int port = GatewayFixture.findFreePort();
-        RunningGateway gateway = RunningGateway.start(loadSettings(directory, port), new GatewayFixture());
+        RunningGateway gateway =
+                RunningGateway.start(loadSettings(directory, port, trustStoreName), new GatewayFixture());
         try (gateway;
                 Socket socket = createContext(keyStoreName)
                         .getSocketFactory()
@@ -66,12 +81,25 @@ class TlsSessionTest {
         }
     }
 
-    /** The certificates name the host "test", so they match only if the host name check is off. */
+    /** The gateway connects to 127.0.0.1 by default. The certificates "venue" and "foreign" name the host "test". */
     @ParameterizedTest
-    @CsvSource({"venue,false,true", "venue,true,false", "foreign,false,false", ",true,false"})
+    @CsvSource({
+        "venue,venue,RuthvenCheckHostName=N,true",
+        "venue,venue,'',false",
+        "venue,foreign,RuthvenCheckHostName=N,false",
+        "venue,,'',false",
+        "expired,expired,SocketConnectHost=localhost,false",
+        "address,address,'',true",
+        "name,name,'',false",
+        "name,name,SocketConnectHost=localhost,true",
+        "address,address,SocketConnectHost=localhost,false",
+        "venue,venue,'EndpointIdentificationAlgorithm=${ruthven.test.empty}',false"
+    })
     void initiatorVerifiesTheVenue(
-            String trustStoreName, boolean checksHost, boolean isAccepted, @TempDir Path directory) throws Exception {
-        try (ServerSocket listener = createContext("venue")
+            String keyStoreName, String trustStoreName, String setting, boolean isAccepted, @TempDir Path directory)
+            throws Exception {
+        System.setProperty("ruthven.test.empty", "");
+        try (ServerSocket listener = createContext(keyStoreName)
                 .getServerSocketFactory()
                 .createServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             RunningGateway gateway = RunningGateway.start(
@@ -83,7 +111,7 @@ class TlsSessionTest {
                                     ? "SocketConnectHost=localhost"
                                     : "SocketTrustStore=" + keyDirectory.resolve(trustStoreName)
                                             + "\nSocketTrustStorePassword=" + PASSWORD,
-                            checksHost ? "" : "RuthvenCheckHostName=N"),
+                            setting),
                     new GatewayFixture());
             try (gateway;
                     Socket socket = listener.accept()) {
@@ -115,7 +143,7 @@ class TlsSessionTest {
         }
     }
 
-    private static GatewaySettings loadSettings(Path directory, int port) throws IOException {
+    private static GatewaySettings loadSettings(Path directory, int port, String trustStoreName) throws IOException {
         return GatewayFixture.loadSettings(
                 directory,
                 "SocketAcceptPort=" + port,
@@ -123,7 +151,7 @@ class TlsSessionTest {
                 "NeedClientAuth=Y",
                 "SocketKeyStore=" + keyDirectory.resolve("gateway"),
                 "SocketKeyStorePassword=" + PASSWORD,
-                "SocketTrustStore=" + keyDirectory.resolve("venue"),
+                "SocketTrustStore=" + keyDirectory.resolve(trustStoreName),
                 "SocketTrustStorePassword=" + PASSWORD);
     }
 
