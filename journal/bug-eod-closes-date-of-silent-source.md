@@ -32,3 +32,8 @@ source's last booking is a late one. They test other steps, so they now declare 
 
 **Cost.** A source that skips a day delays the closing, the archive and the retirements until it trades again, at 5 to 7 bytes of heap per
 ID. One new request. A map update per duplicate on the leader; not measured.
+
+**Two regressions, found by a model tester.** A date that stayed open could not be restated once a later `eod` had retired an instrument;
+retirements now have the first open date (`dateThatStaysOpenCanBeRestatedAfterARetirement`). An opening position of such a date became the day's
+profit when it closed, because the baseline followed only the cut's open dates. It now reads a closed date once
+(`ValuationTest.openingOfADateThatClosesAfterTheCutIsNoProfit`).

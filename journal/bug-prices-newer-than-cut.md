@@ -29,3 +29,10 @@ Four are fixed, with tests, in `bug-risk-figures-with-status-ok.md` (a rewritten
 `bug-routine-events-stop-risk-reports.md` (`--keep`). The fifth gives no wrong figure: with weekend prices of one holding, its account is
 right, the others are null and the report is `incomplete` (`weekendPricesOfOneHoldingGiveTheOthersNoWrongFigure`). The sixth, the letter
 case of `positions --desk`, is a refusal.
+
+## Faults of the first version
+
+A model tester found three. Marks were compared with their proxy's prices, which dropped a falling day's close: ES 300 for 900, a regression
+(`marksOfProxiedHoldingsDoNotRemoveTheLastClose`). Current marks of other holdings outvoted a split, so a jump of 20% after a mark now makes
+that holding `incomplete` (`jumpAfterOneMarkIsNoReturnAlthoughTheOtherMarksAreCurrent`); a smaller split can still be outvoted. And any `--splits`
+file disabled the check of units, although release 0.2.0 asks only for the splits before the cut (`statedListOfSplitsDoesNotOverrideAMarkInOtherUnits`).

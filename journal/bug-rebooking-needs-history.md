@@ -12,3 +12,5 @@ The closed date's own archive is not enough: an earlier rebooking, or an opening
 manifest names must have its archive. Under version 3 the loader no longer refuses a fill before a split, which the cluster now converts.
 
 **Cost.** None without the option. With it, a cluster that has retired instruments also sends the end-of-day cuts since the closed date.
+
+**Fault of the first version**, found by a model tester: a released cut counted as evidence that no symbol was reused. It now needs `--extracts`.

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
@@ -66,6 +67,18 @@ public record BookingScanner(JobContext context, @Nullable Path extractsDirector
                     filter,
                     consumer);
         }
+    }
+
+    /** Returns the defined instruments whose symbol has belonged to a retired one since {@code firstDate}. */
+    public Set<Integer> findIdsWithReusedSymbols(LocalDate firstDate) throws IOException {
+        Map<LocalDate, Path> cutFiles = new TreeMap<>();
+        for (Path file : extractsDirectory == null ? List.<Path>of() : listManifestFiles(extractsDirectory)) {
+            Manifest manifest = Manifest.readFile(file);
+            if (Extract.belongsToCluster(manifest, context)) {
+                cutFiles.put(manifest.getTradeDate(), file.resolveSibling(Extract.CUT_STEM + ".cut"));
+            }
+        }
+        return new RetiredInstrumentFinder(context.client()).findIdsWithReusedSymbols(firstDate, cutFiles);
     }
 
     private void scanHistory(

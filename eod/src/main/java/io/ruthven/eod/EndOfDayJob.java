@@ -3,16 +3,19 @@ package io.ruthven.eod;
 import io.ruthven.client.RetirementClient;
 import io.ruthven.eod.DateCloser.Closing;
 import io.ruthven.eod.EndOfDayRequest.Option;
+import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.EndOfDay;
+import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.command.PendingAmendment;
 import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Retirement;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.history.HistoryFilter;
@@ -157,7 +160,8 @@ public final class EndOfDayJob {
     private void retireRows(Manifest manifest, LocalDate firstOpenDate) {
         RetirementClient retirements = new RetirementClient(context.client(), context.awaiter());
         if (!request.hasOption(Option.KEEP_EXPIRED)) {
-            manifest.addRetiredInstruments(retirements.retireExpiredInstruments(tradeDate));
+            // The restatement of an open date could not undo a retirement of a later one.
+            manifest.addRetiredInstruments(retirements.retireExpiredInstruments(firstOpenDate));
         }
         // Each trade date can retire an instrument's rows only once, so that waits until all earlier dates are closed.
         if (request.hasOption(Option.RETIRE_FLAT_ROWS) && firstOpenDate.equals(tradeDate)) {
@@ -186,9 +190,17 @@ public final class EndOfDayJob {
                                 closingPosition,
                                 HistoryFilter.ofDate(date),
                                 entries -> entries.stream()
-                                        .filter(entry -> !entry.continuation())
-                                        .count(),
-                                lateCount::add);
+                                        .filter(entry ->
+                                                !entry.continuation() && !(entry.command() instanceof Retirement))
+                                        .map(entry ->
+                                                ((Booking) entry.command()).id().source())
+                                        .toList(),
+                                sources -> {
+                                    lateCount.add(sources.size());
+                                    if (sources.contains(FillId.BACK_OFFICE_SOURCE)) {
+                                        manifest.setLateBackOfficeBookings();
+                                    }
+                                });
             }
         } catch (CompletionException e) {
             JobContext.requireErrorCode(e, ErrorCode.NOT_FOUND);

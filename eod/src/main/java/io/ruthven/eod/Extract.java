@@ -37,7 +37,7 @@ public final class Extract {
     static final String MANIFEST_NAME = "manifest.json";
     private static final String INCOMPLETE_MANIFEST_NAME = "incomplete.json";
     private static final String LATER_CHANGES_NAME = "later-dated-changes.csv";
-    private static final String CUT_STEM = "positions";
+    static final String CUT_STEM = "positions";
     private static final String SPLITS_NAME =
             SplitHistory.getSidecarFile(Path.of(CUT_STEM + ".cut")).toString();
     private static final String VIEW_STEM = "trade-date-positions";
@@ -77,6 +77,11 @@ public final class Extract {
     /** Returns the trade date of the complete extract in {@code directory}. */
     public static LocalDate readTradeDate(Path directory) throws IOException {
         return Manifest.readFile(directory.resolve(MANIFEST_NAME)).getTradeDate();
+    }
+
+    /** Returns whether back-office bookings of a date that is now closed follow the cut of the extract in {@code directory}. */
+    public static boolean hasLateBackOfficeBookings(Path directory) throws IOException {
+        return Manifest.readFile(directory.resolve(MANIFEST_NAME)).hasLateBackOfficeBookings();
     }
 
     /** Returns the verified {@link TradeDateView} of the complete extract in {@code directory}. */

@@ -112,6 +112,14 @@ public final class Manifest {
         return json.path("cluster_id").asString();
     }
 
+    boolean hasLateBackOfficeBookings() {
+        return json.path("late_back_office_bookings").asBoolean(false);
+    }
+
+    void setLateBackOfficeBookings() {
+        json.put("late_back_office_bookings", true);
+    }
+
     long getLateFillCount() {
         return json.path("late_fill_count").asLong(0);
     }

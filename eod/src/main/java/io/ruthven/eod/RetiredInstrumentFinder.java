@@ -6,14 +6,19 @@ import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.IdBlock;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutFile;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.risk.scenario.RetiredInstruments;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -76,16 +81,33 @@ public final class RetiredInstrumentFinder implements RetiredInstruments {
         return symbols.contains(symbol);
     }
 
-    /** Returns the defined instruments whose symbol belonged to another instrument at an end of day from {@code firstDate} on. */
-    public Set<Integer> findIdsWithReusedSymbols(LocalDate firstDate) {
+    /**
+     * Returns the defined instruments whose symbol belonged to another instrument at an end of day from {@code firstDate} on.
+     * {@code cutFiles}, by trade date, must have the cuts that the cluster has released.
+     */
+    Set<Integer> findIdsWithReusedSymbols(LocalDate firstDate, Map<LocalDate, Path> cutFiles) throws IOException {
         fetchRetiredIds();
         if (retiredBlocks.isEmpty()) {
             return Set.of();
         }
-        listEndOfDayCuts().stream()
-                .filter(cut ->
-                        !Objects.requireNonNull(cut.endOfDay()).tradeDate().isBefore(firstDate))
-                .forEach(cut -> searchCut(cut.position()));
+        NavigableSet<LocalDate> releasedDates = new TreeSet<>(cutFiles.keySet());
+        client.getSummary().join().value().endOfDayCuts().forEach(cut -> releasedDates.add(getTradeDate(cut)));
+        for (CutInfo cut : listEndOfDayCuts()) {
+            if (!getTradeDate(cut).isBefore(firstDate)) {
+                searchCut(cut.position());
+                releasedDates.remove(getTradeDate(cut));
+            }
+        }
+        for (LocalDate date : releasedDates.tailSet(firstDate)) {
+            Path file = cutFiles.get(date);
+            if (file == null) {
+                throw new EndOfDayException("cannot tell which symbols have been reused, because the end-of-day cut of "
+                        + date + " was released; pass --extracts with a directory that holds its extract");
+            }
+            try (Cut cut = CutFile.readCut(file)) {
+                addRetiredInstruments(cut);
+            }
+        }
         return client.listInstruments().join().value().stream()
                 .filter(instrument -> symbols.contains(instrument.symbol()))
                 .map(Instrument::id)
@@ -131,15 +153,23 @@ public final class RetiredInstrumentFinder implements RetiredInstruments {
             return;
         }
         try (Cut cut = client.getCutClient().getCut(position).join()) {
-            cut.decodeInstruments().stream()
-                    .filter(instrument -> isRetired.test(instrument.id()))
-                    .forEach(instrument -> {
-                        foundIds.add(instrument.id());
-                        symbols.add(instrument.symbol());
-                    });
+            addRetiredInstruments(cut);
         } catch (CompletionException e) {
             JobContext.requireErrorCode(e, ErrorCode.CUT_EXPIRED);
         }
         searchedPositions.add(position);
+    }
+
+    private void addRetiredInstruments(Cut cut) {
+        cut.decodeInstruments().stream()
+                .filter(instrument -> isRetired.test(instrument.id()))
+                .forEach(instrument -> {
+                    foundIds.add(instrument.id());
+                    symbols.add(instrument.symbol());
+                });
+    }
+
+    private static LocalDate getTradeDate(CutInfo cut) {
+        return Objects.requireNonNull(cut.endOfDay()).tradeDate();
     }
 }

@@ -2,7 +2,6 @@ package io.ruthven.cli.load;
 
 import io.ruthven.eod.BookingScanner;
 import io.ruthven.eod.JobContext;
-import io.ruthven.eod.RetiredInstrumentFinder;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Amendment;
@@ -218,8 +217,7 @@ final class ClosedDateRebooker implements CommandSpool.Visitor {
         appliedTrades.values().stream()
                 .filter(applied -> applied.trade() instanceof Cancel)
                 .forEach(this::addCancelledTrades);
-        ambiguousInstrumentIds.addAll(
-                new RetiredInstrumentFinder(scanner.context().client()).findIdsWithReusedSymbols(firstDate));
+        ambiguousInstrumentIds.addAll(scanner.findIdsWithReusedSymbols(firstDate));
     }
 
     private void addCancelledTrades(AppliedTrade cancel) {

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -45,10 +46,20 @@ final class BaselineTracker {
     /** By trade date, the back-office bookings whose opening positions the baseline includes. */
     private final Map<LocalDate, SourceStatistics> includedBookings = new HashMap<>();
 
-    /** {@code view} is the trade-date view of the end of day of {@code tradeDate}. */
-    BaselineTracker(Cut view, LocalDate tradeDate, String currency) {
+    /** The earlier dates that were open at the end of day. Once one closes, no cut counts its bookings, so its history is read. */
+    private final Set<LocalDate> unscannedDates = new TreeSet<>();
+
+    /**
+     * {@code view} is the trade-date view of the end of day of {@code tradeDate}.
+     *
+     * @param scansClosedDates false if no back-office booking of a closed date follows the view
+     */
+    BaselineTracker(Cut view, LocalDate tradeDate, String currency, boolean scansClosedDates) {
         profits = new EndOfDayProfits(view, tradeDate, currency);
         for (SourceStatistics bookings : view.decodeSources()) {
+            if (scansClosedDates && bookings.tradeDate().isBefore(tradeDate)) {
+                unscannedDates.add(bookings.tradeDate());
+            }
             if (bookings.source() == FillId.BACK_OFFICE_SOURCE
                     && !bookings.tradeDate().isAfter(tradeDate)) {
                 includedBookings.put(bookings.tradeDate(), bookings);
@@ -66,7 +77,7 @@ final class BaselineTracker {
                         new MissingDataException("the end-of-day cut " + endOfDayCut.getPosition() + " was released"))
                 .tradeDate();
         return new BaselineTracker(
-                TradeDateView.computeView(endOfDayCut, tradeDate, createContext(client)), tradeDate, currency);
+                TradeDateView.computeView(endOfDayCut, tradeDate, createContext(client)), tradeDate, currency, true);
     }
 
     boolean matchesReport(RiskReport report) {
@@ -76,15 +87,21 @@ final class BaselineTracker {
 
     /** Returns whether back-office bookings that the baseline has not seen, possibly openings, precede the cut. */
     boolean needsHistory(RiskReport report) {
-        return report.sources().stream().anyMatch(this::hasNewBookings);
+        return report.sources().stream().anyMatch(this::hasNewBookings)
+                || !listNewlyClosedDates(report).isEmpty();
     }
 
     /** Reads the new back-office bookings. After a failure, the next call continues with the date that failed. */
     void addOpenings(RuthvenClient client, Cut cut, RiskReport report) {
         for (SourceStatistics bookings :
                 report.sources().stream().filter(this::hasNewBookings).toList()) {
-            openings.addAll(readOpenings(createContext(client), bookings));
+            openings.addAll(readOpenings(
+                    createContext(client), bookings.tradeDate(), bookings.firstPosition(), bookings.lastPosition()));
             includedBookings.put(bookings.tradeDate(), bookings);
+        }
+        for (LocalDate date : listNewlyClosedDates(report)) {
+            openings.addAll(readOpenings(createContext(client), date, profits.getPosition() + 1, cut.getPosition()));
+            unscannedDates.remove(date);
         }
         if (!report.splits().equals(valuedSplits)) {
             profits.clearOpenings();
@@ -121,6 +138,13 @@ final class BaselineTracker {
         }
     }
 
+    private List<LocalDate> listNewlyClosedDates(RiskReport report) {
+        return unscannedDates.stream()
+                .filter(date -> report.sources().stream()
+                        .noneMatch(source -> source.tradeDate().equals(date)))
+                .toList();
+    }
+
     private boolean hasNewBookings(SourceStatistics bookings) {
         SourceStatistics included = includedBookings.get(bookings.tradeDate());
         return bookings.source() == FillId.BACK_OFFICE_SOURCE
@@ -133,14 +157,15 @@ final class BaselineTracker {
         return bookings != null ? bookings.firstPosition() : DateLocator.findFirstPosition(context, date);
     }
 
-    private List<Opening> readOpenings(JobContext context, SourceStatistics bookings) {
-        SourceStatistics included = includedBookings.get(bookings.tradeDate());
+    /** Skips the part of the range that the baseline already includes. */
+    private List<Opening> readOpenings(JobContext context, LocalDate date, long firstPosition, long lastPosition) {
+        SourceStatistics included = includedBookings.get(date);
         List<Opening> newOpenings = new ArrayList<>();
         for (HistoryEntry entry : readCandidates(
                 context,
-                bookings.tradeDate(),
-                included == null ? bookings.firstPosition() : included.lastPosition() + 1,
-                bookings.lastPosition())) {
+                date,
+                Math.max(firstPosition, included == null ? 0 : included.lastPosition() + 1),
+                lastPosition)) {
             FillId id = entry.command() instanceof Reversal reversal
                     ? reversal.originalId()
                     : ((OpeningPosition) entry.command()).id();

@@ -164,7 +164,11 @@ final class VarCommand extends BaseCommand {
                 ? endOfDayDirectory.toAbsolutePath().resolveSibling("")
                 : endOfDayDirectory;
         Cut view = Extract.readTradeDateView(directory);
-        BaselineTracker tracker = new BaselineTracker(view, Extract.readTradeDate(directory), report.currency());
+        BaselineTracker tracker = new BaselineTracker(
+                view,
+                Extract.readTradeDate(directory),
+                report.currency(),
+                Extract.hasLateBackOfficeBookings(directory));
         if (!tracker.matchesReport(report)) {
             long expectedPosition = report.cutHeader().previousEndOfDayPosition();
             throw new UsageException(

@@ -14,11 +14,13 @@ import io.ruthven.client.RuthvenClient;
 import io.ruthven.eod.EndOfDayJob;
 import io.ruthven.eod.EndOfDayRequest;
 import io.ruthven.eod.JobContext;
+import io.ruthven.protocol.command.Expiry;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Status;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -135,6 +137,30 @@ class UnfinishedSourceTest {
                                 "--finished-sources=8,9")
                         .get("closed_dates"))
                 .hasSize(26);
+    }
+
+    @Test
+    void dateThatStaysOpenCanBeRestatedAfterARetirement() throws IOException {
+        applyCommands(
+                client,
+                Fill.of(Bookings.createId(1, "option"), 1, 2, ONE, ONE),
+                new Expiry(FillId.ofBackOffice(getDate(1), "expiry"), 2, BigDecimal.TEN, "expiry"),
+                createSource9Fill(1, "sent"));
+        runTradeDate(2);
+        applyCommands(client, createSource9Fill(2, "backlog"));
+        assertThat(runTradeDate(3)).containsExactly(getDate(1));
+        assertThat(client.listRetiredInstruments().join().value()).isNotEmpty();
+
+        assertThat(cluster.runJson(
+                                "eod",
+                                "--trade-date",
+                                getDate(2),
+                                "--output-directory",
+                                directory.resolve("2"),
+                                "--restate")
+                        .get("revision")
+                        .asInt())
+                .isEqualTo(2);
     }
 
     @Test

@@ -253,6 +253,21 @@ class ClosedDateRebookingTest {
         cluster.loadCsv("instruments", "instrument_id,symbol,multiplier\n3,OIL,100\n")
                 .assertExitStatus(0);
         assertThat(loadFills(row, OPTION).assertExitStatus(1).err()).contains("has been retired since");
+
+        cluster.runJson(
+                "cut",
+                "release",
+                cluster.runJson(
+                                "eod",
+                                "--trade-date=2026-03-03",
+                                "--output-directory",
+                                directory.resolve("eod/2026-03-03"))
+                        .get("position"));
+        assertThat(loadFills(row, OPTION).assertExitStatus(1).err()).contains("pass --extracts");
+        assertThat(loadFills(row, OPTION, "--extracts=" + directory.resolve("eod"))
+                        .assertExitStatus(1)
+                        .err())
+                .contains("has been retired since");
     }
 
     private CommandResult loadFills(String rows, Object... options) {

@@ -118,6 +118,19 @@ class ValuationTest {
     }
 
     @Test
+    void openingOfADateThatClosesAfterTheCutIsNoProfit() {
+        loadFill("2026-03-03", "next");
+        loadFill("2026-03-02", "late");
+        loadCsv("marks", "instrument_id,mark\n1,100\n", "--marks-version=close");
+        runEndOfDay("2026-03-03").assertExitStatus(0);
+        loadCsv("positions", "account_id,instrument_id,quantity,cash\n2,1,100,-6000\n", "--trade-date=2026-03-02");
+        runEndOfDay("2026-03-03", "--finished-sources=1").assertExitStatus(0);
+
+        assertThat(getFirmFigure("profit_since_eod", "--eod=" + directory.resolve("eod")))
+                .isEqualTo("0");
+    }
+
+    @Test
     void baselineIsNotReadFromAnotherCluster() throws IOException {
         endFirstDate();
         loadOpening();

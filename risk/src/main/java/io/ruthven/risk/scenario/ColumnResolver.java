@@ -81,6 +81,11 @@ final class ColumnResolver {
         return retiredOverrides;
     }
 
+    /** Returns whether {@code name} is the symbol of a defined or retired instrument. */
+    boolean isSymbol(String name) {
+        return symbolsIgnoringCase.contains(name);
+    }
+
     /** Throws {@link MissingDataException} if {@code instrument} has no column, or an ambiguous one. */
     SeriesKey resolveSeries(Instrument instrument) {
         InstrumentModel model = findModel(instrument);

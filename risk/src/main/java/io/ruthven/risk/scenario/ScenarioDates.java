@@ -28,6 +28,11 @@ record ScenarioDates(List<LocalDate> startDates, List<LocalDate> endDates) {
                 .toList();
     }
 
+    /** Returns the date on which the last scenario starts. */
+    LocalDate getPreviousDate() {
+        return startDates.get(startDates.size() - 1);
+    }
+
     LocalDate getLastDate() {
         return endDates.get(endDates.size() - 1);
     }

@@ -89,13 +89,16 @@ public final class ScenarioSet {
                     "mark " + mark.toPlainString() + " is negative and needs price_change absolute in --model");
         }
         Series series = seriesCache.computeIfAbsent(key, this::computeSeries);
-        if (key.method() == Method.ABSOLUTE
-                && !areLaterSplitsKnown
-                && !Objects.equals(key.model().splitAdjusted(), false)) {
+        if (key.method() == Method.ABSOLUTE && !Objects.equals(key.model().splitAdjusted(), false)) {
             requireCutUnits(key, mark);
         }
         if (key.method() == Method.ABSOLUTE && Objects.equals(key.model().splitAdjusted(), true)) {
             requireAdjustedForNewSplits(key, mark);
+        }
+        if (key.method() != Method.SUPPLIED
+                && !areLaterSplitsKnown
+                && !Objects.equals(key.model().splitAdjusted(), true)) {
+            requireNoJumpAfterMark(new Holding(key, mark.doubleValue()));
         }
         BigDecimal factor = switch (key.method()) {
             case RELATIVE -> instrument.multiplier().multiply(mark);
@@ -134,18 +137,37 @@ public final class ScenarioSet {
 
     /** Returns whether the marks are closer to the start of the last scenario than to its end, as in a night session. */
     private boolean precedesLastClose(List<Holding> holdings, ScenarioDates candidates) {
-        LocalDate previousDate = candidates.startDates().get(candidates.getScenarioCount() - 1);
-        double excessDistance = 0;
-        for (Holding holding : holdings) {
-            double previousDistance = computeMarkDistance(holding, previousDate);
-            double lastDistance = computeMarkDistance(holding, candidates.getLastDate());
-            if (Math.min(previousDistance, lastDistance) < MAX_RELATED_MARK_DISTANCE
-                    && holding.key().splits().entries().stream()
-                            .noneMatch(split -> split.exDate().isAfter(previousDate))) {
-                excessDistance += lastDistance - previousDistance;
-            }
+        return holdings.stream()
+                        .filter(holding -> isComparable(holding, candidates))
+                        .mapToDouble(holding -> computeMarkDistance(holding, candidates.getLastDate())
+                                - computeMarkDistance(holding, candidates.getPreviousDate()))
+                        .sum()
+                > 0;
+    }
+
+    /**
+     * Returns whether a holding's mark is a price of its column in the last scenario. A proxy is another instrument's column,
+     * unless it has a vendor's name and exactly that mark.
+     */
+    private boolean isComparable(Holding holding, ScenarioDates candidates) {
+        String proxy = holding.key().model().proxy();
+        double distance = Math.min(
+                computeMarkDistance(holding, candidates.getPreviousDate()),
+                computeMarkDistance(holding, candidates.getLastDate()));
+        return (proxy.isEmpty() ? distance < MAX_RELATED_MARK_DISTANCE : distance == 0 && !resolver.isSymbol(proxy))
+                && holding.key().splits().entries().stream()
+                        .noneMatch(split -> split.exDate().isAfter(candidates.getPreviousDate()));
+    }
+
+    /** The other marks may be those of the cut date's close, while this one precedes a jump that a split could explain. */
+    private void requireNoJumpAfterMark(Holding holding) {
+        if (!dates.getLastDate().isBefore(cutDates.utcDate())
+                && isComparable(holding, dates)
+                && computeMarkDistance(holding, dates.getLastDate()) >= MAX_RELATED_MARK_DISTANCE) {
+            throw marketData.prices.createError(
+                    "the mark precedes the price of " + dates.getLastDate()
+                            + ", which may follow a split that the cut lacks; load a current mark, list all splits in --splits, or state split_adjusted yes in --model");
         }
-        return excessDistance > 0;
     }
 
     private double computeMarkDistance(Holding holding, LocalDate date) {
@@ -155,19 +177,21 @@ public final class ScenarioSet {
     /**
      * A price file that is newer than the cut may be adjusted for a split that the cut lacks, which scales its differences.
      * Only the mark can exclude that: it must be one of the last two closes or, if the file ends on the cut's date, within a daily move of them.
+     * A list of splits that is stated to be complete is doubted only for a large difference.
      */
     private void requireCutUnits(SeriesKey key, BigDecimal mark) {
-        boolean hasLaterRows = marketData.prices.hasRowAfter(cutDates.findCurrentDate());
+        boolean needsClose = !areLaterSplitsKnown && marketData.prices.hasRowAfter(cutDates.findCurrentDate());
         LocalDate lastTradeDate =
                 Objects.requireNonNullElse(cutDates.openDates().floor(cutDates.utcDate()), cutDates.utcDate());
-        if (!hasLaterRows
+        if (!needsClose
                 && !(key.model().proxy().isEmpty() && marketData.prices.hasRowAfter(lastTradeDate.minusDays(1)))) {
             return;
         }
         PriceSteps steps = readSteps(key);
         double convertedMark = mark.doubleValue() / computeLaterRatio(key);
         if (steps.computeDistanceToLastStep(convertedMark)
-                > CLOSE_TOLERANCE * Math.abs(convertedMark) + (hasLaterRows ? 0 : steps.computeMaxDifference())) {
+                > (areLaterSplitsKnown ? MAX_RELATED_MARK_DISTANCE : CLOSE_TOLERANCE) * Math.abs(convertedMark)
+                        + (needsClose ? 0 : steps.computeMaxDifference())) {
             throw marketData.prices.createError(
                     "the price of " + dates.getLastDate() + " differs from the mark " + mark.toPlainString()
                             + ", so the history may be adjusted for a split after the cut; state split_adjusted no in --model, or list all splits in --splits, the later ones with cut_status later");

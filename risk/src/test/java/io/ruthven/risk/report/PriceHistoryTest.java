@@ -140,6 +140,36 @@ class PriceHistoryTest {
     }
 
     @Test
+    void marksOfProxiedHoldingsDoNotRemoveTheLastClose() throws IOException {
+        book.addRow(1, book.addStock("B", "125"), "1", "0");
+        book.addRow(1, book.addStock("C", "130"), "1", "0");
+        book.addRow(1, book.addStock("D", "135"), "1", "0");
+        assertScenarios(
+                "date,A,INDEX\n2024-01-02,125,125\n2024-01-03,125,125\n2024-01-04,125,125\n2024-01-05,100,100\n",
+                "symbol,proxy\nB,A\nC,INDEX\nD,INDEX\n",
+                0,
+                -98);
+    }
+
+    @Test
+    void jumpAfterOneMarkIsNoReturnAlthoughTheOtherMarksAreCurrent() throws IOException {
+        for (String symbol : List.of("B", "C")) {
+            book.addRow(1, book.addStock(symbol, "10"), "1", "0");
+        }
+        assertIncomplete(
+                "date,A,B,C\n2024-01-03,100,7,7\n2024-01-04,100,7,7\n2024-01-05,50,10,10\n", "may follow a split");
+    }
+
+    @Test
+    void statedListOfSplitsDoesNotOverrideAMarkInOtherUnits() throws IOException {
+        splits = SplitHistory.EMPTY.withLaterPricesCovered();
+        String prices = "date,A\n2024-01-03,51\n2024-01-04,50\n2024-01-05,50\n2024-01-08,50\n";
+        String model = "symbol,price_change\nA,absolute\n";
+        assertIncomplete(prices, model, "a split after the cut");
+        assertScenarios(prices.replace(",5", ",9"), model, -1, 0);
+    }
+
+    @Test
     void cutAtTheCloseUsesThatClose() throws IOException {
         assertScenarios("date,A\n2024-01-02,125\n2024-01-03,125\n2024-01-04,125\n2024-01-05,100.1\n", null, 0, -19.92);
     }
