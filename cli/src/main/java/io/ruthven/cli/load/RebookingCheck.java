@@ -30,22 +30,23 @@ final class RebookingCheck implements CommandSpool.Visitor {
     private final Set<FillId> resentFills = new HashSet<>();
     private final List<String> errors = new ArrayList<>();
     private final BitSet appliedLines = new BitSet();
-    private final LinePositions duplicatePositions = new LinePositions();
+    private final LinePositions bookedPositions = new LinePositions();
 
     void recordResult(long lineNumber, Result result) {
-        if (result.status() == Status.DUPLICATE) {
-            duplicatePositions.putPosition(lineNumber, result.position());
+        if (result.status() == Status.DUPLICATE || result.reason() == Reason.PENDING) {
+            // A pending cancel may precede a fill that only the loader's own retry has made a duplicate.
+            bookedPositions.putPosition(lineNumber, result.position());
+        } else if (result.status() == Status.APPLIED) {
+            appliedLines.set(toBitIndex(lineNumber));
         }
         if (result.status() == Status.DUPLICATE && result.reason() == Reason.CANCELLED) {
             cancelledResendLines.add(lineNumber);
-        } else if (result.status() == Status.APPLIED) {
-            appliedLines.set(toBitIndex(lineNumber));
         }
     }
 
     /** Returns one message per rebooked fill, starting with its line number. Most loads need no second pass. */
     List<String> findErrors(CheckedInput input) throws IOException {
-        try (duplicatePositions) {
+        try (bookedPositions) {
             if (!cancelledResendLines.isEmpty()) {
                 input.replayCommands(this);
             }
@@ -76,8 +77,7 @@ final class RebookingCheck implements CommandSpool.Visitor {
             if (cancelLine != null
                     && (isRepeated
                             || appliedLines.get(toBitIndex(cancelLine))
-                            || duplicatePositions.getPosition(cancelLine)
-                                    > duplicatePositions.getPosition(lineNumber))) {
+                            || bookedPositions.getPosition(cancelLine) > bookedPositions.getPosition(lineNumber))) {
                 errors.add(
                         lineNumber + ": the fill is not booked, because line " + cancelLine
                                 + " cancels its fill_id; give it a new fill_id, or, if this row is the cancelled fill itself, sort the file oldest first");
