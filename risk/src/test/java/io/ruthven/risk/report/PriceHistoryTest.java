@@ -170,6 +170,21 @@ class PriceHistoryTest {
     }
 
     @Test
+    @Tag("known-issue")
+    void smallSplitAfterOneMarkIsNoReturnAlthoughTheOtherMarksAreCurrent() throws IOException {
+        book.addRow(book.addAccount("futures"), book.addStock("B", "10"), "1", "0");
+        double valueAtRisk = computeReport(
+                        "date,A,B\n2024-01-02,100,7\n2024-01-03,100,7\n2024-01-04,100,7\n2024-01-05,87.5,10\n", null)
+                .desks()
+                .get(0)
+                .figures()
+                .valueAtRisk();
+        assertThatThrownBy(() -> assertThat(valueAtRisk).isZero())
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("12.5");
+    }
+
+    @Test
     void cutAtTheCloseUsesThatClose() throws IOException {
         assertScenarios("date,A\n2024-01-02,125\n2024-01-03,125\n2024-01-04,125\n2024-01-05,100.1\n", null, 0, -19.92);
     }
