@@ -41,6 +41,13 @@ class ChainPreloadTest {
     }
 
     @Test
+    void amendmentWithoutAPreloadNeedsABlockingRead() {
+        state.requireApplied(createCorrection("b", "a", "2", "1"));
+
+        assertThat(blockingReadCount).isPositive();
+    }
+
+    @Test
     void amendmentsOfALongChainNeedNoBlockingRead() {
         String previousId = "a";
         for (int revision = 1; revision <= 20; revision++) {

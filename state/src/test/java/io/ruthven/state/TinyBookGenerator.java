@@ -84,7 +84,12 @@ final class TinyBookGenerator {
                 generateMarks(name)
                         .toCommands("", DATE.plusDays(day).atStartOfDay().atOffset(ZoneOffset.UTC));
             case 13, 14 -> List.of(new CreateCut("cut-" + position, ""));
-            case 15 -> List.of(generateMaintenance(name, recentPosition));
+            case 15 -> {
+                Command command = generateMaintenance(name, recentPosition);
+                yield command instanceof DeleteHistory deletion
+                        ? List.of(new DeleteHistory(deletion.position(), false), deletion)
+                        : List.of(command);
+            }
             default -> List.of(generateBooking());
         };
     }
@@ -105,7 +110,7 @@ final class TinyBookGenerator {
         List<Command> commands = List.of(
                 new ReleaseCut(position),
                 new SetRetention(random.nextInt(2) * 1000L),
-                new DeleteHistory(position / 2, position % 2 == 0),
+                new DeleteHistory(position / 2),
                 new CreatePastCut(name, position),
                 new DescribeCut(position, new UUID(1, 2), StateFixture.START_MICROS, ""),
                 new AdvanceLogTime(),
