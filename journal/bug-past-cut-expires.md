@@ -1,9 +1,4 @@
-# A past cut at the position of a retained cut expired
+# A past cut at a retained cut's position expired
 
-**Found by** a model tester of the core: `cut create --at-position N` at an ordinary cut, and after the retention period "the cut was released".
-
-**Cause.** Only a new or released entry became exempt from the period.
-
-**Fix**, under version 3. A retained intraday cut becomes exempt too. **Test.** `RetentionTest.pastCutAtARetainedCutOutlivesTheRetentionPeriod`.
-
-**Cost.** Such a cut stays until it is released or its history is deleted.
+A model tester of the core found it. `CutCatalog.addPastCut` only added an alias to a retained entry, so the retention period still released it. From state machine
+version 3 on, the entry becomes a past cut. Test: `PastCutScenarioTest.pastCutAtARetainedCutOutlastsTheRetentionPeriod`. No cost.

@@ -18,3 +18,12 @@ which the state does not keep and a gateway may not scan for. The cost is one lo
 equal quantity and price but another name is `unknown` too; the same fill with IDs is a `conflict`.
 
 **Still open.** `load fills` rejects unknown names itself.
+
+## That fix hid real conflicts
+
+A model reviewer found that a reused fill ID with another account's name got `unknown`, although no name had moved. Each replica now notes the position
+at which its definitions last changed, and a booking at or after it is compared exactly
+(`HttpApiTest.fillWithTheIdentityOfAnotherAccountsFillIsAConflict`). After any later definition, or a load of a later checkpoint, the result is still
+`unknown`, which is an expected failure there. Closing that needs a position for each definition in the checkpoint.
+
+The placeholder's instrument ID can be that of a generated cash instrument. By reading, nothing follows: its quantity of zero is what rejects it.

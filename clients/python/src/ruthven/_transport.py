@@ -18,6 +18,8 @@ from ruthven.errors import ConfigError, CorruptCutError, RequestError, Unavailab
 
 _FIRST_ATTEMPT_TIMEOUT_S = 1.0
 _ROUND_DELAY_S = 0.05
+# A replica with a foreign disk or an outdated registry gives these alone, so they count only from a majority.
+_REPLICA_REFUSAL_CODES = frozenset({"wrong_cluster", "unauthenticated"})
 _Result = TypeVar("_Result")
 
 
@@ -48,6 +50,7 @@ class Transport:
         deadline = time.monotonic() + self._timeout_s
         attempt_timeout_s = _FIRST_ATTEMPT_TIMEOUT_S
         failures: dict[str, Exception] = {}
+        refusing_addresses: set[str] = set()
         while (remaining_s := deadline - time.monotonic()) > 0:
             try:
                 return parse_response(self._send_attempt(url, body, min(attempt_timeout_s, remaining_s)))
@@ -56,6 +59,13 @@ class Transport:
                 if isinstance(error, TimeoutError):
                     # Doubling lets a request that is slow on every replica finish.
                     attempt_timeout_s *= 2
+            except RequestError as error:
+                self.close()
+                address = self.config.addresses[self.replica_index]
+                failures[address] = error
+                refusing_addresses.add(address)
+                if error.code not in _REPLICA_REFUSAL_CODES or 2 * len(refusing_addresses) > len(self.config.addresses):
+                    raise
             except BaseException:
                 self.close()
                 raise

@@ -37,6 +37,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +68,7 @@ public final class RuthvenClient implements AutoCloseable {
     private @Nullable CutClient cutClient;
     private @Nullable HistoryClient historyClient;
     private volatile @Nullable RuthvenClient replayClient;
+    private @Nullable RuthvenClient pastCutClient;
 
     /** Creates a client on an existing loop, which any number of clients may share. */
     public RuthvenClient(Platform platform, EventLoop loop, ClusterConfig config, ClientSettings settings) {
@@ -200,6 +202,19 @@ public final class RuthvenClient implements AutoCloseable {
                     sessions.getHistory());
         }
         return replayClient;
+    }
+
+    /** Internal: returns the client that requests past cuts. They wait for rebuilds, which would delay every later command of this one. */
+    public synchronized RuthvenClient getPastCutClient() {
+        if (pastCutClient == null && !isClosed()) {
+            pastCutClient = new RuthvenClient(platform, false, loop, config, settings, sessions.getHistory());
+        }
+        return pastCutClient == null ? this : pastCutClient;
+    }
+
+    /** Returns whether {@link #close} has been called. */
+    public boolean isClosed() {
+        return calls.isClosed();
     }
 
     /** Returns the client for cuts, which connects on the first call and closes with this client. */
@@ -431,20 +446,22 @@ public final class RuthvenClient implements AutoCloseable {
             return;
         }
         commands.getQueue().close();
-        var unused = closeReplayClient().thenRunAsync(this::shutDown, loop);
+        var unused = closeChildClients().thenRunAsync(this::shutDown, loop);
         if (ownsPlatform && !isOwnThread()) {
             shutdown.completeOnTimeout(false, settings.timeout().toNanos(), TimeUnit.NANOSECONDS)
                     .join();
         }
     }
 
-    /** Completes once the replay client, whose thread may stop with this client, has reported its pending commands. */
-    private synchronized CompletableFuture<Boolean> closeReplayClient() {
-        if (replayClient == null) {
-            return CompletableFuture.completedFuture(true);
-        }
-        replayClient.close();
-        return replayClient.shutdown;
+    /** Completes once the child clients, whose threads may stop with this client, have reported their pending commands. */
+    private synchronized CompletableFuture<Void> closeChildClients() {
+        streamChildClients().forEach(RuthvenClient::close);
+        return CompletableFuture.allOf(
+                streamChildClients().map(child -> child.shutdown).toArray(CompletableFuture<?>[]::new));
+    }
+
+    private Stream<RuthvenClient> streamChildClients() {
+        return Stream.concat(Stream.ofNullable(replayClient), Stream.ofNullable(pastCutClient));
     }
 
     private boolean isOwnThread() {
@@ -484,10 +501,7 @@ public final class RuthvenClient implements AutoCloseable {
         loopThread = Thread.currentThread();
         calls.tryClose();
         commands.getQueue().close();
-        RuthvenClient replay = replayClient;
-        if (replay != null) {
-            replay.abortAfterFatalError();
-        }
+        streamChildClients().forEach(RuthvenClient::abortAfterFatalError);
         shutDown();
     }
 

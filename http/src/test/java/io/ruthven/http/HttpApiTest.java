@@ -175,6 +175,31 @@ class HttpApiTest {
     }
 
     @Test
+    void fillWithTheIdentityOfAnotherAccountsFillIsAConflict() throws Exception {
+        cluster.loadReferenceData(List.of(new Account(61, "booked", ""), new Account(62, "reused", "")), List.of());
+        assertThat(postFills(1, "/v1/fills", formatBody(formatFill("reused", 61, "")), "status"))
+                .containsExactly("applied");
+        assertThat(postNamedFill("booked")).containsExactly("applied");
+
+        assertThat(postNamedFill("reused")).containsExactly("conflict");
+    }
+
+    /** The state does not keep which names a later definition has changed. */
+    @Test
+    @Tag("known-issue")
+    void fillWithTheIdentityOfAnotherAccountsFillIsAConflictAfterAnUnrelatedDefinition() throws Exception {
+        cluster.loadReferenceData(List.of(new Account(63, "holder", ""), new Account(64, "reuser", "")), List.of());
+        assertThat(postFills(1, "/v1/fills", formatBody(formatFill("reuser", 63, "")), "status"))
+                .containsExactly("applied");
+        cluster.loadReferenceData(List.of(new Account(65, "unrelated", "")), List.of());
+        var statuses = postNamedFill("reuser");
+
+        assertThatThrownBy(() -> assertThat(statuses).containsExactly("conflict"))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("unknown");
+    }
+
+    @Test
     void readsOrRefusesEveryNameOfAField() throws Exception {
         cluster.loadReferenceData(List.of(new Account(25, "synonyms", "")), List.of());
         String sale = formatFill("synonyms", 25, ", \"side\": null, \"buy/sell\": \"sell\", \"exec_id\": \"synonyms\"");

@@ -10,6 +10,7 @@ import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
@@ -65,6 +66,19 @@ class SubmissionResultTest {
                         .get(1)
                         .reason())
                 .isEqualTo(Reason.CANCELLED);
+    }
+
+    @Test
+    void groupConflictsAtItsFirstMemberThatItsFrameHasBooked() {
+        Fill booked = CLUSTER.createFill(GATEWAY_SOURCE);
+        CLUSTER.applyCommand(booked);
+        Group altered = new Group(List.of(
+                Fill.of(fill.id(), 1, 1, BigDecimal.TEN, BigDecimal.TEN),
+                Fill.of(booked.id(), 1, 1, BigDecimal.TEN, BigDecimal.TEN)));
+
+        List<Result> results = gateway.submitCommands(fill, altered);
+
+        assertThat(results.get(1)).isEqualTo(Result.ofConflict(results.get(0).position()));
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.ruthven.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
@@ -41,6 +42,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -89,6 +91,19 @@ class LearnerRestoreScenarioTest {
         survivor.kill();
 
         assertThat(new LogReader(survivor.getDisk()).getCorruption()).isNotNull();
+    }
+
+    /** Each command of the command line without a history file is such a client. */
+    @Test
+    @Tag("known-issue")
+    void newClientWithoutAHistoryTokenReadsNoEarlierPosition() {
+        long position =
+                cluster.awaitResult(startClient(1).readPositions(1, 0, 0)).position();
+
+        assertThatThrownBy(() -> assertThat(position)
+                        .isGreaterThanOrEqualTo(cluster.getModel().getPosition()))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining(String.valueOf(position));
     }
 
     @Test

@@ -68,6 +68,13 @@ class LiveBookScenarioTest extends ThreeReplicaFixture implements LiveBook.Liste
     }
 
     @Test
+    void answersNothingOnceItsClientIsClosed() {
+        reader.getUncheckedClient().close();
+
+        assertThatThrownBy(() -> book.readPositions(1)).hasMessageContaining("is closed");
+    }
+
+    @Test
     void followsARetirementThroughTheChangeStream() {
         LocalDate date = scenario.workload.getGenerator().getTradeDate();
         scenario.submitCommand(new PutInstrument(new Instrument(1000, "OPTION", BigDecimal.ONE)));

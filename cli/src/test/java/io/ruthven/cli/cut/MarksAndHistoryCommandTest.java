@@ -128,6 +128,7 @@ class MarksAndHistoryCommandTest {
         assertThat(cluster.runJson("positions", "--desk", "rates").get("rows"))
                 .map(row -> row.get("quantity").asString())
                 .containsExactly("7");
+        assertThat(cluster.runJson("positions", "--desk", "Rates").get("rows")).hasSize(1);
         cluster.runCommand("positions", "--desk", "unknown").assertExitStatus(2);
     }
 

@@ -114,6 +114,9 @@ public final class LiveBook implements AutoCloseable {
         if (failure != null) {
             throw failure;
         }
+        if (client.isClosed()) {
+            throw new RequestFailedException(ErrorCode.FAILED_PRECONDITION, "the client of the live book is closed");
+        }
         return position;
     }
 

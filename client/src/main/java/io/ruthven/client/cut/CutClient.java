@@ -142,7 +142,8 @@ public final class CutClient implements AutoCloseable {
     }
 
     private CompletableFuture<Result> submitCommand(String requestId, Command command) {
-        return client.submit(command).thenApply(result -> {
+        RuthvenClient sender = command instanceof CreatePastCut ? client.getPastCutClient() : client;
+        return sender.submit(command).thenApply(result -> {
             if (!result.isSuccess()) {
                 throw createRefusal(requestId, result);
             }

@@ -1,5 +1,6 @@
 package io.ruthven.server.sequencer;
 
+import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
@@ -43,10 +44,10 @@ final class EarlyResultGuard {
                     // An earlier attempt may have applied this command after the lookups of the following ones.
                     minLookupPosition = Math.max(minLookupPosition, result.position());
                 }
-                // A fill suffices to change these two reasons.
+                // A fill suffices to end a pending state, or to change the conflict of a group.
                 if (isLookupOutdated
                         || result.reason() == Reason.PENDING
-                        || result.reason() == Reason.GROUP_PARTLY_BOOKED) {
+                        || (result.status() == Status.CONFLICT && commands.getCommand(index) instanceof Group)) {
                     commands.discardEarlyResult(index);
                 }
             }

@@ -209,18 +209,28 @@ public final class SimulatedClient {
     public CompletableFuture<Optional<HistoryPage>> readHistory(long firstPosition, long lastPosition) {
         Query.History query = new Query.History(firstPosition, lastPosition, HistoryFilter.ofRows(0, 0, false));
         return trackCall(
-                readPages(query, new ArrayList<>()),
+                readPages(firstPosition, query, new ArrayList<>()),
                 checker::checkFailure,
                 page -> checker.checkHistory(firstPosition, page));
     }
 
-    private CompletableFuture<HistoryPage> readPages(Query.History query, List<HistoryEntry> entries) {
+    private CompletableFuture<HistoryPage> readPages(
+            long firstPosition, Query.History query, List<HistoryEntry> entries) {
         return client.query(query).thenCompose(answer -> {
             HistoryPage page = HistoryPage.decode(answer.value());
             entries.addAll(page.entries());
-            return page.nextPosition() > query.toPosition()
-                    ? CompletableFuture.completedFuture(new HistoryPage(entries, page.nextPosition(), 0))
-                    : readPages(query.resumeAt(page.nextPosition(), page.nextRecordIndex()), entries);
+            if (page.nextPosition() > query.toPosition()) {
+                return CompletableFuture.completedFuture(new HistoryPage(entries, page.nextPosition(), 0));
+            }
+            // The next page may fail, so the complete positions are checked now.
+            HistoryPage prefix = new HistoryPage(
+                    entries.stream()
+                            .filter(entry -> entry.position() != page.nextPosition() || page.nextRecordIndex() == 0)
+                            .toList(),
+                    page.nextPosition(),
+                    0);
+            cluster.getScheduler().scheduleEvent(0, () -> checker.checkHistory(firstPosition, prefix));
+            return readPages(firstPosition, query.resumeAt(page.nextPosition(), page.nextRecordIndex()), entries);
         });
     }
 

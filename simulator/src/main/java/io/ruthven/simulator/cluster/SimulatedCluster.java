@@ -192,9 +192,17 @@ public final class SimulatedCluster {
 
     /** Lets the scrub find what no read has found, and waits for every repair. */
     public void awaitRepairs() {
+        awaitScrub();
         if (replicas.stream().anyMatch(SimulatedReplica::hasCorruptUnsealedFile)) {
             awaitResult(startClient(ClientSettings.DEFAULT).submitCommand(new Checkpoint()));
+            runUntil(
+                    "the corrupt files to be sealed",
+                    () -> replicas.stream().noneMatch(SimulatedReplica::hasCorruptUnsealedFile));
+            awaitScrub();
         }
+    }
+
+    private void awaitScrub() {
         if (replicas.stream().anyMatch(SimulatedReplica::hasBadDisk)) {
             runFor(Duration.ofNanos(2 * StoreSettings.TINY.scrubIntervalNs()));
             replicas.forEach(replica -> runUntil("the repair of " + replica.getHost(), replica::isRepaired));

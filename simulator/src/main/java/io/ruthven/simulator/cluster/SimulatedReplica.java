@@ -138,14 +138,13 @@ public final class SimulatedReplica {
         return pendingRecovery != null;
     }
 
-    /** Returns whether injected corruption remains at most in unused blocks of the log and in abandoned scratch files. */
+    /** Returns whether injected corruption remains at most in unused blocks of the log and in scratch files. */
     boolean isRepaired() {
         return !hasBadDisk()
                 || (isHealthy()
                         && disk.listAllFiles().stream()
                                 .filter(this::isCorruptFile)
                                 .allMatch(name -> name.startsWith("log/0") || name.startsWith(MemoryDirectory.SCRATCH))
-                        && !hasCorruptUnsealedFile()
                         && isLogIntact());
     }
 

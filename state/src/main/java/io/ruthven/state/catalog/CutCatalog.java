@@ -178,6 +178,10 @@ public final class CutCatalog {
                 releaseCut(cut.position());
             }
             putEntry(existing.withRetention(CutEntry.Retention.PAST));
+        } else if (version >= 3 && !existing.isPast() && existing.cut().endOfDay() == null) {
+            // The release overrides a stored entry, which would otherwise count beside the recent one.
+            releaseCut(cut.position());
+            putEntry(existing.withRetention(CutEntry.Retention.PAST));
         }
         addAlias(cut.requestId(), cut.position());
         return true;
