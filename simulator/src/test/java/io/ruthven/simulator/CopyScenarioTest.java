@@ -95,6 +95,21 @@ class CopyScenarioTest extends ThreeReplicaFixture {
     }
 
     @Test
+    @Tag("known-issue")
+    void resendReportsACancelThatPrecedesItsClientsPreviousFill() {
+        Fill fill = scenario.commitFills(1).get(0);
+        submitWithoutCommit(
+                List.of(new Cancel(new FillId(fill.id().tradeDate(), fill.id().source(), "cancel"), fill.id())));
+        List<CompletableFuture<Result>> calls = submitCommands(dropCopy, List.of(scenario.createFill(), fill));
+        resumeCommits();
+        Result resend = cluster.awaitResult(calls.get(1));
+
+        assertThatThrownBy(() -> assertThat(resend.reason()).isEqualTo(Reason.CANCELLED))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("NONE");
+    }
+
+    @Test
     void copiesKeepTheirOrderIfTheLeaderOfTheirOriginalsIsLost() {
         submitWithoutCommit(fills);
         List<CompletableFuture<Result>> copies = submitCommands(dropCopy, fills);

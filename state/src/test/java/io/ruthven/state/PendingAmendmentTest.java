@@ -121,6 +121,25 @@ class PendingAmendmentTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "z"})
+    void partialCancelDoesNotMatchASupersededCorrection(String originalText) {
+        state.requireApplied(
+                CORRECTION, createCorrection("z", "c", "500", "0"), createQuantityCancel(originalText), FILL);
+
+        assertThat(state.getRows()).containsExactly(createRow(STOCK, "500", "0"));
+    }
+
+    @Test
+    void mismatchingCancelDoesNotBackdateACancellation() {
+        long fillPosition = state.requireApplied(PARTIAL_CANCEL, FILL);
+        state.requireApplied(new Cancel(createId(1, "y"), FILL.id()));
+
+        state.requireRejected(
+                new Cancel(createId("z"), FILL.id(), 2, 0, false), Reason.ORIGINAL_MISMATCH, fillPosition);
+        assertThat(state.getRowsOfDate(0)).containsExactly(createRow(STOCK, "100", "0"));
+    }
+
     private static Cancel createQuantityCancel(String originalText) {
         return new Cancel(createId("x"), createId(originalText), 0, 0, false, BigDecimal.valueOf(50));
     }

@@ -153,8 +153,8 @@ final class ChainModel {
             candidates.addAll(waiting);
             waiting.clear();
             while (!candidates.isEmpty()) {
-                candidates.sort(Comparator.<Amendment, LocalDate>comparing(
-                                candidate -> candidate.id().tradeDate())
+                candidates.sort(Comparator.<Amendment, Boolean>comparing(Cancel.class::isInstance)
+                        .thenComparing(candidate -> candidate.id().tradeDate())
                         .thenComparing(Amendment::id));
                 Amendment amendment = candidates.remove(0);
                 if (matchesFill(amendment, fill) && tryAttach(fill, amendment, arrived)) {
@@ -256,18 +256,35 @@ final class ChainModel {
 
     private boolean matchesFill(Amendment amendment, Fill fill) {
         if (!(amendment instanceof Cancel cancel)
-                || findContents(fill) == null
+                || findContents(fill, selectDate(fill, cancel)) == null
                 || matchesExecution(cancel, fill.execution())) {
             return true;
         }
-        return Stream.concat(
-                        findWinner(fill, LocalDate.MAX).stream().map(Correction.class::cast),
+        LocalDate lastLiveDate = Stream.concat(
+                        selectEarlierMembers(findMembers(fill)),
+                        findMembers(fill).stream().filter(member -> version3Ids.contains(member.id())))
+                .filter(Cancel.class::isInstance)
+                .map(member -> selectDate(fill, member).minusDays(1))
+                .min(Comparator.naturalOrder())
+                .orElse(LocalDate.MAX);
+        if (!book.isAtLeastVersion3() && findContents(fill) == null) {
+            return true;
+        }
+        List<Correction> candidates = Stream.concat(
+                        findWinner(fill, lastLiveDate).stream().map(Correction.class::cast),
                         seenCorrections.getOrDefault(fill, List.of()).stream())
-                .filter(correction -> matchesExecution(cancel, correction.execution()))
-                .anyMatch(correction -> !pending.contains(cancel)
-                        || matchesQuantity(cancel, fill.execution())
+                .toList();
+        List<Correction> preceding = candidates.stream()
+                .filter(correction -> !pending.contains(cancel)
                         || cancel.originalId().equals(correction.id())
-                        || (!book.isClosed(correction.id()) && getPosition(correction) < getPosition(cancel)));
+                        || (!book.isClosed(correction.id()) && getPosition(correction) < getPosition(cancel)))
+                .toList();
+        return candidates.stream()
+                .filter(correction -> matchesExecution(cancel, correction.execution()))
+                .filter(correction -> preceding.stream()
+                        .allMatch(
+                                other -> selectWinner(correction, other, false).equals(correction)))
+                .anyMatch(correction -> preceding.contains(correction) || matchesQuantity(cancel, fill.execution()));
     }
 
     private long getPosition(Amendment amendment) {

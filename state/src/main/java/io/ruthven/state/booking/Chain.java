@@ -87,7 +87,7 @@ final class Chain {
     private State state;
 
     /** From version 3 on, a cancel may also state the contents of the corrections that this transaction has seen. */
-    private final List<Correction> seenCorrections = new ArrayList<>();
+    private final List<ChainTimeline.Step> seenCorrections = new ArrayList<>();
 
     Chain(Fill root, long rootPosition, int storedRevision, State storedState) {
         this.root = root;
@@ -122,15 +122,46 @@ final class Chain {
     /**
      * Returns false for a cancel whose account, instrument or quantity is neither that first reported nor the current one.
      *
-     * @param isEligible whether the cancel may state a quantity that only this correction gave the fill
+     * @param precedesCancel whether the cancel follows a correction. It may state no contents that such a correction has
+     *     superseded, and no quantity that only another correction gave the fill.
+     * @param timeline supplies that of a cancelled fill, or null before version 3. A further cancel is checked only if it
+     *     has an earlier date, because it changes nothing otherwise.
      */
-    boolean acceptsAmendment(Amendment amendment, Predicate<Correction> isEligible) {
-        return !(amendment instanceof Cancel cancel)
-                || state.cancelled()
-                || cancel.matchesExecution(root.execution())
-                || Stream.concat(Stream.ofNullable(state.winner()), seenCorrections.stream())
-                        .anyMatch(correction -> cancel.matchesExecution(correction.execution())
-                                && (cancel.matchesQuantity(root.execution()) || isEligible.test(correction)));
+    boolean acceptsAmendment(
+            Amendment amendment, Predicate<Correction> precedesCancel, Supplier<@Nullable ChainTimeline> timeline) {
+        if (!(amendment instanceof Cancel cancel) || cancel.matchesExecution(root.execution())) {
+            return true;
+        }
+        List<ChainTimeline.Step> candidates = new ArrayList<>(seenCorrections);
+        if (state.cancelled()) {
+            ChainTimeline cancelled = timeline.get();
+            if (cancelled == null || !cancelled.endsAfter(cancel)) {
+                return true;
+            }
+            if (cancelled.steps().size() > 1) {
+                candidates.add(cancelled.steps().get(cancelled.steps().size() - 2));
+            }
+        } else if (state.winner() != null) {
+            candidates.add(new ChainTimeline.Step(state.winner(), state.winnerDepth()));
+        }
+        return matchesCorrection(cancel, candidates, precedesCancel);
+    }
+
+    private boolean matchesCorrection(
+            Cancel cancel, List<ChainTimeline.Step> candidates, Predicate<Correction> precedesCancel) {
+        if (candidates.stream()
+                .noneMatch(step -> cancel.matchesExecution(((Correction) step.amendment()).execution()))) {
+            return false;
+        }
+        candidates.sort(ChainTimeline.PRECEDENCE.reversed());
+        for (ChainTimeline.Step step : candidates) {
+            Correction correction = (Correction) step.amendment();
+            boolean isMatch = cancel.matchesExecution(correction.execution());
+            if ((isMatch && cancel.matchesQuantity(root.execution())) || precedesCancel.test(correction)) {
+                return isMatch;
+            }
+        }
+        return false;
     }
 
     int getStoredRevision() {
@@ -164,13 +195,13 @@ final class Chain {
         return hasCancel ? timeline : null;
     }
 
-    /** Adopts {@code timeline}, which is the current one with {@code amendment}. */
-    void setTimeline(ChainTimeline timeline, Amendment amendment) {
+    /** Adopts {@code timeline}, which is the current one with {@code added}. */
+    void setTimeline(ChainTimeline timeline, ChainTimeline.Step added) {
         if (seenCorrections.isEmpty() && state.winner() != null) {
-            seenCorrections.add(state.winner());
+            seenCorrections.add(new ChainTimeline.Step(state.winner(), state.winnerDepth()));
         }
-        if (amendment instanceof Correction correction) {
-            seenCorrections.add(correction);
+        if (added.amendment() instanceof Correction) {
+            seenCorrections.add(added);
         }
         state = State.ofSteps(timeline.steps(), state.waitingIds());
     }

@@ -92,6 +92,12 @@ record ChainTimeline(Fill root, List<Step> steps) {
         return replacements;
     }
 
+    /** Returns whether the last step counts from a later date than {@code amendment} would. */
+    boolean endsAfter(Amendment amendment) {
+        return getEpochDay(steps.get(steps.size() - 1))
+                > getDatedBooking(amendment).id().getEpochDay();
+    }
+
     /** Returns the booking whose trade date the changes of {@code amendment} have. */
     Trade getDatedBooking(Amendment amendment) {
         return amendment.id().getEpochDay() < root.id().getEpochDay() ? root : amendment;

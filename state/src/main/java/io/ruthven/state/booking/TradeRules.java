@@ -242,7 +242,10 @@ final class TradeRules {
      * as it would have been rejected in the other order. A cancel is tried again after each change of the chain.
      */
     private void stagePendingOnTimeline(Chain chain, Trade arrived) {
-        Queue<Amendment> attachable = new PriorityQueue<>(DATE_ORDER);
+        // Corrections go first, so that no cancel is compared with contents that a queued one supersedes.
+        Queue<Amendment> attachable =
+                new PriorityQueue<>(Comparator.<Amendment, Boolean>comparing(Cancel.class::isInstance)
+                        .thenComparing(DATE_ORDER));
         attachable.addAll(pending.getAmendmentsOf(arrived.id()));
         Set<Amendment> waitingCancels = new TreeSet<>(DATE_ORDER);
         if (arrived instanceof Amendment) {
@@ -282,7 +285,12 @@ final class TradeRules {
     private boolean acceptsAmendment(Chain chain, Amendment amendment) {
         return chain.acceptsAmendment(
                 amendment,
-                correction -> correction.id().equals(amendment.originalId()) || isLoggedBefore(correction, amendment));
+                correction -> correction.id().equals(amendment.originalId()) || isLoggedBefore(correction, amendment),
+                () -> findTimeline(chain));
+    }
+
+    private @Nullable ChainTimeline findTimeline(Chain chain) {
+        return context.isAtLeastVersion3() ? chain.getTimeline(() -> RecordedSteps.readSteps(context, chain)) : null;
     }
 
     /** A resend of a rejected cancel counts from that rejection. */
@@ -332,7 +340,7 @@ final class TradeRules {
     private void stageOnTimeline(Chain chain, Amendment amendment, Trade arrived) {
         int depth =
                 Objects.requireNonNull(chains.findLink(amendment.originalId())).depth() + 1;
-        ChainTimeline timeline = chain.getTimeline(() -> RecordedSteps.readSteps(context, chain));
+        ChainTimeline timeline = findTimeline(chain);
         ChainTimeline next = timeline == null ? null : timeline.withStep(new ChainTimeline.Step(amendment, depth));
         List<ChainTimeline.Replacement> replacements =
                 timeline == null || next == null ? List.of() : timeline.findReplacements(next);
@@ -358,7 +366,7 @@ final class TradeRules {
         }
         changes.addAll(staged);
         if (next != null) {
-            chain.setTimeline(next, amendment);
+            chain.setTimeline(next, new ChainTimeline.Step(amendment, depth));
         }
         chains.addLink(amendment.id(), new ChainStore.Link(chain.getRootId(), depth));
     }

@@ -26,12 +26,15 @@ class ClientCatalogTest {
     private static final Fill FILL =
             Fill.of(new FillId(LocalDate.of(2026, 3, 3), 1, "a"), 1, 1, BigDecimal.ONE, BigDecimal.ONE);
 
-    private ClientCatalog catalog = new ClientCatalog(() -> 3);
+    private int version = 3;
+    private ClientCatalog catalog = new ClientCatalog(() -> version);
     private long nextClientId = 100;
     private long position;
 
-    @Test
-    void restoredCatalogHasEachPendingResultAndRefusesSkippedCommands() {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void restoredCatalogHasEachPendingResultAndRefusesSkippedCommands(int version) {
+        this.version = version;
         logCommand(7, 0, 0, Result.ofApplied(1));
         logCommand(7, 1, 0, Result.ofApplied(2));
         logCommand(7, 3, 0, REJECTED);
@@ -45,7 +48,7 @@ class ClientCatalogTest {
     @ParameterizedTest
     @ValueSource(ints = {2, 3})
     void resultsBeyondTheLimitBecomeUnknownAndAreNotEvaluatedAgain(int version) {
-        catalog = new ClientCatalog(() -> version);
+        this.version = version;
         int resultCount = ClientCatalog.MAX_RANGE_COUNT + (version == 2 ? 0 : 4096);
         for (int sequence = 0; sequence < 2 * resultCount; sequence += 2) {
             logCommand(7, sequence, 0, REJECTED);
@@ -55,8 +58,10 @@ class ClientCatalogTest {
         assertThat(catalog.findResult(7, 2L * resultCount - 2)).isEqualTo(REJECTED);
     }
 
-    @Test
-    void evictsTheLeastRecentlyActiveClient() {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void evictsTheLeastRecentlyActiveClient(int version) {
+        this.version = version;
         for (int clientId = 1; clientId <= ClientTable.MAX_CLIENT_COUNT; clientId++) {
             logCommand(clientId, 0, 0, REJECTED);
         }
@@ -64,7 +69,9 @@ class ClientCatalogTest {
         logCommand(-1, 0, 0, REJECTED);
 
         assertThat(LongStream.of(-1, 2, 3).mapToObj(clientId -> catalog.findResult(clientId, 0)))
-                .containsExactly(REJECTED, OUT_OF_ORDER, REJECTED);
+                .containsExactly(REJECTED, version == 2 ? null : OUT_OF_ORDER, REJECTED);
+        assertThat(LongStream.of(-1, 1, 2, 3).map(catalog::getNextSequence))
+                .containsExactly(1L, 2L, version == 2 ? 0L : 1L, 1L);
         assertThat(catalog.findResult(1, 1)).isEqualTo(REJECTED);
     }
 
@@ -125,6 +132,7 @@ class ClientCatalogTest {
     @Tag("known-issue")
     void commandWithoutAnIdentityIsNotEvaluatedAgainAfterAnyNumberOfClients() {
         logCommand(1, 0, 0, REJECTED);
+        assertThat(catalog.findResult(1, 0)).isEqualTo(REJECTED);
         logOtherClients(ClientTable.MAX_CLIENT_COUNT + 2 * Tombstones.GENERATION_SIZE);
 
         assertThatThrownBy(() -> assertThat(catalog.findResult(1, 0)).isNotNull())
@@ -133,11 +141,11 @@ class ClientCatalogTest {
     }
 
     private void restoreCatalog() {
-        ClientCatalog copy = new ClientCatalog(() -> 3);
+        ClientCatalog copy = new ClientCatalog(() -> version);
         catalog.copyTo(copy);
         ByteWriter writer = new ByteWriter();
         copy.encode(writer);
-        catalog = new ClientCatalog(() -> 3);
+        catalog = new ClientCatalog(() -> version);
         catalog.decode(new ByteReader(writer.toByteArray()));
     }
 

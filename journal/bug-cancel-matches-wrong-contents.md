@@ -1,0 +1,10 @@
+# A cancel applied although the fill did not have what it stated
+
+**Found by** a model tester who checked a record of requests against the promises.
+
+| Showed as | Cause | Fix, under version 3 |
+| --- | --- | --- |
+| A fill cancelled on D+1 left D's close after a cancel of D with another quantity or account | A cancelled fill accepted every cancel, which was harmless until the earliest cancel decided the date | Such a cancel is compared with the first and the last contents |
+| Pending corrections to 50 and then 500, and a pending cancel of 50, gave 0 | A cancel could match any correction that the command attached | Corrections attach first, and one that was superseded before the cancel does not count |
+
+**Tests.** `PendingAmendmentTest`, `BookingModelTest`. **Cost.** A pending correction of a fill with a pending cancel can leave a flat row.
