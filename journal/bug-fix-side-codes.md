@@ -39,3 +39,6 @@ One lookup per purchase and three per sale. The first fix had two and four, for 
 rounds each on a shared machine (load average 54), the two rounds after the warm-up booked 12,000 and 12,000 reports/s with
 PossDupFlag, and 128,000 and 147,000 without it; release 0.2.0 booked 109,000 and 154,000 without it.
 The stranded attempt stays in `ruthven pending list` until it is dismissed.
+
+With lookups for every fill, one run of 100,000 reports (load average 40) booked 14,700 and 15,200 reports/s after the warm-up,
+against 159,000 and 155,500 for release 0.2.0.
