@@ -9,9 +9,9 @@ same exemption, and a cancel with the status `Cancel Rejected` applied.
 The exemption is now per row (`AmendmentRows`): an amendment, or a fill that one in the file names by source, date and ID, and only for a status that says no
 more than that. Signs are compared among the new fills.
 
-A model tester of this fix applied a cancel with `Cancel Status=Rejected`, whose header counted as a flag, and a correction with `Status=Busted`. Both are refused now.
+A model tester of this fix applied a cancel with `Cancel Status=Rejected`, whose header counted as a flag, and a correction with `Status=Busted`. Both are refused now, as are the ExecType codes G and H under the opposite action. Numeric codes are not compared with the action.
 
 The first tester's predecessor noted that an export of only purchases was refused, because its own columns might hold sides. An export's quantities are signed, so it loads again.
 
-Tests: twelve rows of `BrokerFileTest`. The cost is one more pass over a file that has such a status, and memory for its amendments' IDs. A fill whose date is spelled
+Tests: fifteen rows of `BrokerFileTest`. The cost is one more pass over a file that has such a status, and memory for its amendments' IDs. A fill whose date is spelled
 differently in `original_trade_date` is refused, with the remedy `--ignore-column`.

@@ -43,7 +43,7 @@ public final class CsvField implements InputField {
 
     /** What databases, data frames and spreadsheets write instead of a value. */
     private static final Set<String> MISSING_VALUE_MARKERS = Set.of(
-            "NULL null None NaN nan NA N/A n/a <NA> \\N #N/A #REF! #VALUE! #NAME? #DIV/0! #NUM! #NULL!".split(" "));
+            "- null none nan nat undefined na n/a <na> \\n #n/a #ref! #value! #name? #div/0! #num! #null!".split(" "));
 
     private final CsvInput input;
     private final ColumnSelection.Source source;
@@ -181,7 +181,7 @@ public final class CsvField implements InputField {
             throw createError(
                     "the quotation marks would become part of this ID; remove the space or = before them, or pass --exact-ids if the ID is spelled that way");
         }
-        if (MISSING_VALUE_MARKERS.contains(text) && !hasExactIds()) {
+        if (MISSING_VALUE_MARKERS.contains(text.toLowerCase(Locale.ROOT)) && !hasExactIds()) {
             throw createError(
                     "this marks a missing value, and rows that share it would count as one; supply the ID, or pass --exact-ids if the ID is spelled that way");
         }

@@ -92,6 +92,7 @@ class BrokerFileTest {
             position,fill_id,symbol,quantity,price,quantity_change,cash_change,continuation / 7,a,ACME,4,1,4,-4,false | | 1 4 -4
             fill_id,symbol,qty,price,action,original_fill_id,Cancel Status / a,ACME,5,1,new,, / b,ACME,-7,1,new,,N / x,ACME,5,1,cancel,a,Confirmed | | 1 -7 7
             fill_id,symbol,qty,price,action,original_fill_id,Status / a,ACME,-5,1,new,,Cancelled / x,ACME,-3,1,correct,a,Cancel/Replace | | 1 -3 3
+            fill_id,symbol,qty,price,action,original_fill_id,ExecType / a,ACME,-5,1,new,,F / x,ACME,-3,1,correct,a,G / b,ACME,9,1,new,,F / y,ACME,9,1,cancel,b,H | | 1 -3 3
             """)
     void booksWhatTheFileMeans(String lines, String options, String expectedRows) {
         loadFills(lines, options).assertExitStatus(0);
@@ -176,6 +177,9 @@ class BrokerFileTest {
             fill_id,symbol,qty,price,action,original_fill_id,Cancel Status / a,ACME,-5,1,new,, / x,ACME,-5,1,cancel,a,Denied | | --ignore-column 'Cancel Status'
             fill_id,symbol,qty,price,action,original_fill_id,Note / a,ACME,-5,1,new,, / x,ACME,-5,1,cancel,a,rejected by venue | | --ignore-column 'Note'
             fill_id,symbol,qty,price,action,original_fill_id,Status / a,ACME,-5,1,new,,Corrected / x,ACME,-3,1,correct,a,Busted | | --ignore-column 'Status'
+            fill_id,symbol,qty,price,action,original_fill_id,ExecType / a,ACME,-5,1,new,,F / x,ACME,-3,1,correct,a,H | | --ignore-column 'ExecType'
+            fill_id,symbol,qty,price,action,original_fill_id,ExecType / a,ACME,-5,1,new,,F / x,ACME,-5,1,cancel,a,G | | --ignore-column 'ExecType'
+            fill_id,symbol,qty,price / Undefined,ACME,1,1 | | marks a missing value
             """)
     void refusesWhatItCouldMisread(String lines, String options, String expectedMessage) {
         assertThat(loadFills(lines, options).assertExitStatus(2).err()).contains(expectedMessage);

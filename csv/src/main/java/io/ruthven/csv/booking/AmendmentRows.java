@@ -35,9 +35,14 @@ final class AmendmentRows {
 
     /** Returns whether the file's amendments account for {@code field}, which marks the row as amended. */
     boolean explainsMark(CsvField field) {
-        return (isAmendment(action.getRawText())
-                        && !(action.getKeyword().startsWith("correct") && CancelMarkers.isVoid(field)))
-                || isAmended();
+        return (isAmendment(action.getRawText()) && !contradictsAction(field)) || isAmended();
+    }
+
+    /** The ExecType of a trade's correction is G, and that of its cancel is H. */
+    private boolean contradictsAction(CsvField field) {
+        return action.getKeyword().startsWith("correct")
+                ? CancelMarkers.isVoid(field) || field.getKeyword().equals("h")
+                : field.getKeyword().equals("g");
     }
 
     /** Returns whether an amendment in the file names the row as its original. */
