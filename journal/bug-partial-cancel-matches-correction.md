@@ -11,5 +11,6 @@ ordinary cancel of a corrected fill.
 the identity free, so the resent cancel followed the correction: 0 with exit status 0. The history now records the position of such a
 rejection, and a resend counts from there. Accepting only a cancel that names the correction would refuse the venues that always name the fill.
 The same tester saw that the members of a group have one position; their order in the group now decides.
+Another showed the resend after a rejection for a different member of the group, so every rejection of such a cancel is recorded.
 
 **Cost.** A full cancel that overtakes the correction, and names the fill, stays in `pending list` or is rejected until it is sent without a quantity.

@@ -140,6 +140,21 @@ class PendingAmendmentTest {
         assertThat(state.getRowsOfDate(0)).containsExactly(createRow(STOCK, "100", "0"));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resentCancelCountsFromTheRejectionOfItsGroup(boolean followsCorrection) {
+        Fill invalid = createFill("b", "0", "0");
+        state.requireApplied(FILL);
+        state.requireRejected(
+                followsCorrection ? Group.of(invalid, CORRECTION, PARTIAL_CANCEL) : Group.of(invalid, PARTIAL_CANCEL),
+                Reason.ZERO_QUANTITY);
+        state.requireApplied(CORRECTION);
+
+        state.applyCommand(PARTIAL_CANCEL);
+
+        assertThat(state.getRows()).containsExactly(createRow(STOCK, followsCorrection ? "0" : "50", "0"));
+    }
+
     private static Cancel createQuantityCancel(String originalText) {
         return new Cancel(createId("x"), createId(originalText), 0, 0, false, BigDecimal.valueOf(50));
     }

@@ -21,7 +21,7 @@ final class ChainStore {
     static final int LINK_REVISION = 0;
 
     /** This revision of a rejected cancel's identity holds the position of its first rejection. No chain reaches it. */
-    private static final int MISMATCH_REVISION = Integer.MAX_VALUE;
+    private static final int REJECTION_REVISION = Integer.MAX_VALUE;
 
     /** Where a fill (depth 0) or an attached amendment lies in its chain. */
     record Link(FillId rootId, int depth) {
@@ -80,16 +80,16 @@ final class ChainStore {
         newLinks.put(amendmentId, link);
     }
 
-    /** Writes at once, because the transaction is about to be rejected. The identity stays free. */
-    void recordMismatch(FillId cancelId, long position) {
-        if (findMismatchPosition(cancelId) == null) {
-            recorder.recordChain(cancelId, MISMATCH_REVISION, writer -> writer.writeVarLong(position));
+    /** Writes at once, because the transaction is rejected. The identity stays free. */
+    void recordRejection(FillId cancelId, long position) {
+        if (findRejectionPosition(cancelId) == null) {
+            recorder.recordChain(cancelId, REJECTION_REVISION, writer -> writer.writeVarLong(position));
         }
     }
 
     @Nullable
-    Long findMismatchPosition(FillId cancelId) {
-        return recorder.findChain(cancelId, MISMATCH_REVISION, ByteReader::readVarLong);
+    Long findRejectionPosition(FillId cancelId) {
+        return recorder.findChain(cancelId, REJECTION_REVISION, ByteReader::readVarLong);
     }
 
     void recordChanges() {

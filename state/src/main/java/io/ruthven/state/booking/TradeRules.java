@@ -23,6 +23,7 @@ import java.time.LocalDate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -60,6 +61,7 @@ final class TradeRules {
     private final Set<FillId> changedOriginalIds = new HashSet<>();
 
     private final List<FillId> stagedIds = new ArrayList<>();
+    private final Map<Long, List<FillId>> memberIdsByPosition = new HashMap<>();
 
     private PendingAmendments pending;
     private boolean correctsCancelledFill;
@@ -139,9 +141,7 @@ final class TradeRules {
         context.rejectIfClosed(parent.rootId());
         Chain chain = chains.getChain(parent.rootId());
         if (!acceptsAmendment(chain, amendment)) {
-            if (amendment instanceof Cancel cancel && cancel.quantity().signum() != 0) {
-                chains.recordMismatch(cancel.id(), context.getPosition());
-            }
+
             throw new RejectionException(Reason.ORIGINAL_MISMATCH, chain.getRootPosition());
         }
         Execution previous = chain.getContents();
@@ -165,6 +165,15 @@ final class TradeRules {
                 context.getOriginalEpochDay(chain.getRootId()));
         stageDescendants(chain, amendment);
         rejectIfSuperseded(chain, chain.getContents());
+    }
+
+    /** Lets a resend of each cancel with a quantity count from the current position. */
+    void recordRejection(List<? extends Booking> bookings) {
+        for (Booking booking : bookings) {
+            if (booking instanceof Cancel cancel && cancel.quantity().signum() != 0) {
+                chains.recordRejection(cancel.id(), context.getPosition());
+            }
+        }
     }
 
     void checkPendingLimits() {
@@ -295,7 +304,7 @@ final class TradeRules {
 
     /** A resend of a rejected cancel counts from that rejection. */
     private boolean isLoggedBefore(Correction correction, Amendment cancel) {
-        Long cancelPosition = chains.findMismatchPosition(cancel.id());
+        Long cancelPosition = chains.findRejectionPosition(cancel.id());
         if (cancelPosition == null) {
             PendingAmendment logged = pending.findAmendment(cancel.id());
             if (logged == null) {
@@ -307,13 +316,14 @@ final class TradeRules {
                 context.catalogs().getClosedDates().isClosed(correction.id().getEpochDay())
                         ? null
                         : context.recorder().findBooking(correction.id());
-        boolean isStaged = cancelPosition == context.getPosition();
-        if (entry == null ? isStaged : entry.position() == cancelPosition) {
-            List<FillId> memberIds = isStaged ? stagedIds : readMemberIds(cancelPosition);
-            int index = memberIds.indexOf(correction.id());
-            return index >= 0 && index < memberIds.indexOf(cancel.id());
+        if (entry != null && entry.position() < cancelPosition) {
+            return true;
         }
-        return entry != null && entry.position() < cancelPosition;
+        List<FillId> memberIds = cancelPosition == context.getPosition()
+                ? stagedIds
+                : memberIdsByPosition.computeIfAbsent(cancelPosition, this::readMemberIds);
+        int index = memberIds.indexOf(correction.id());
+        return index >= 0 && index < memberIds.indexOf(cancel.id());
     }
 
     private List<FillId> readMemberIds(long groupPosition) {

@@ -61,6 +61,7 @@ final class Transaction implements Booking.Visitor {
         try {
             return transaction.stageAndCommit(bookings, principal);
         } catch (RejectionException e) {
+            transaction.trades.recordRejection(bookings);
             if (e.getResult().reason() != Reason.OVERFLOW || !transaction.trades.hasAttachedPending()) {
                 throw e;
             }
