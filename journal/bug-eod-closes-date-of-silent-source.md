@@ -37,3 +37,7 @@ ID. One new request. A map update per duplicate on the leader; not measured.
 retirements now have the first open date (`dateThatStaysOpenCanBeRestatedAfterARetirement`). An opening position of such a date became the day's
 profit when it closed, because the baseline followed only the cut's open dates. It now reads a closed date once
 (`ValuationTest.openingOfADateThatClosesAfterTheCutIsNoProfit`).
+
+**Two more, from the same tester.** An administrator's cancel counted as the progress of a source that was down, so only a date with a fill
+counts now (`laterDatedCancelDoesNotFinishADate`); a fill that is loaded by hand under that source still does. After a restore, a repeated `eod` closed
+a deferred date before the run whose directory held its old archive (`dateThatAnotherClusterLeftOpenIsComparedWithItsLaterArchive`).

@@ -70,7 +70,7 @@ final class ClosingGuard {
                     .toList();
             observedActivities.addAll(activities);
             if (activeSources.isEmpty() || (request.hasOption(Option.CONFIRM) && intervalCount == MAX_INTERVAL_COUNT)) {
-                unfinishedSources = findUnfinishedSources(summary.firstOpenDate());
+                unfinishedSources = findUnfinishedSources(summary);
                 return Optional.of(summary);
             }
             if (intervalCount == MAX_INTERVAL_COUNT) {
@@ -156,9 +156,19 @@ final class ClosingGuard {
     }
 
     /** The back office books interactively, so it has no backlog. */
-    private List<SourceActivity> findUnfinishedSources(LocalDate firstOpenDate) {
+    private List<SourceActivity> findUnfinishedSources(LedgerSummary summary) {
+        // An administrator may book a cancel or correction for a source that is down, so only a fill starts its next
+        // date.
+        Map<Integer, LocalDate> lastStartedDates = new TreeMap<>();
+        summary.sources()
+                .forEach(totals -> lastStartedDates.merge(
+                        totals.source(),
+                        totals.tradeDate(),
+                        (earlier, later) -> totals.quantityTotal().signum() > 0 ? later : earlier));
         return selectLatestBySource(observedActivities.stream()
-                        .filter(activity -> !activity.tradeDate().isBefore(firstOpenDate))
+                        .filter(activity -> !activity.tradeDate().isBefore(summary.firstOpenDate())
+                                && !activity.tradeDate()
+                                        .isAfter(lastStartedDates.getOrDefault(activity.source(), LocalDate.MAX)))
                         .toList())
                 .stream()
                 .filter(activity -> activity.tradeDate().isBefore(tradeDate)

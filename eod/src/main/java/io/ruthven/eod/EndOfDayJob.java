@@ -63,7 +63,14 @@ public final class EndOfDayJob {
             try (Cut cut = extract.findIntactCut(pinnedCut).orElseGet(() -> downloadCut(pinnedCut))) {
                 manifest = extract.writeCut(context, cut, endOfDay);
             }
-            Closing closing = isIdle
+            boolean awaitsLaterExtract = !request.hasOption(Option.CONFIRM) && extract.hasForeignDeferredDate();
+            if (awaitsLaterExtract) {
+                context.onWarning()
+                        .accept(
+                                "the dates before " + tradeDate
+                                        + " stay open, as in the other cluster's extract; the next eod compares them with that cluster's archives, and --confirm closes them now");
+            }
+            Closing closing = isIdle && !awaitsLaterExtract
                     ? closer.closeEarlierDates(request.hasOption(Option.CONFIRM))
                             .orElse(null)
                     : null;

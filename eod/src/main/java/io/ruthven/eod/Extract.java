@@ -145,6 +145,20 @@ public final class Extract {
         });
     }
 
+    /** Returns whether a replaced extract of another cluster left a date open, whose archive is then in a later date's directory. */
+    boolean hasForeignDeferredDate() throws IOException {
+        try (DirectoryStream<Path> subdirectories = Files.newDirectoryStream(directory, "cluster-*")) {
+            for (Path subdirectory : subdirectories) {
+                if (existsIn(subdirectory)
+                        && Manifest.readFile(subdirectory.resolve(MANIFEST_NAME))
+                                .hasDeferredDate()) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     /** Returns the cut file of an earlier run if it is {@code pinnedCut}, which a replica may be unable to rebuild. */
     Optional<Cut> findIntactCut(CutInfo pinnedCut) throws IOException {
         Path cutFile = directory.resolve(CUT_STEM + ".cut");

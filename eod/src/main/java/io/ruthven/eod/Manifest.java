@@ -120,6 +120,14 @@ public final class Manifest {
         json.put("late_back_office_bookings", true);
     }
 
+    /** Returns whether this run left a date open for an unfinished source. */
+    boolean hasDeferredDate() {
+        return json.path("unfinished_sources")
+                .valueStream()
+                .anyMatch(source -> !getClosedDates()
+                        .contains(LocalDate.parse(source.path("trade_date").asString())));
+    }
+
     long getLateFillCount() {
         return json.path("late_fill_count").asLong(0);
     }

@@ -14,6 +14,7 @@ import io.ruthven.client.RuthvenClient;
 import io.ruthven.eod.EndOfDayJob;
 import io.ruthven.eod.EndOfDayRequest;
 import io.ruthven.eod.JobContext;
+import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Expiry;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
@@ -21,6 +22,7 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Status;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -46,7 +48,8 @@ class UnfinishedSourceTest {
 
     @BeforeEach
     void startCluster() throws IOException {
-        cluster = ClusterFixture.start(directory, LocalClusterSettings.DEFAULT.withReplicaCount(1));
+        cluster = ClusterFixture.start(
+                Files.createTempDirectory(directory, "replica"), LocalClusterSettings.DEFAULT.withReplicaCount(1));
         client = Bookings.openBook(cluster);
     }
 
@@ -161,6 +164,27 @@ class UnfinishedSourceTest {
                         .get("revision")
                         .asInt())
                 .isEqualTo(2);
+    }
+
+    @Test
+    void laterDatedCancelDoesNotFinishADate() throws IOException {
+        Fill fill = createSource9Fill(1, "sent");
+        applyCommands(client, fill, new Cancel(new FillId(getDate(2), 9, "manual"), fill.id()));
+        assertThat(runTradeDate(2)).isEmpty();
+    }
+
+    @Test
+    void dateThatAnotherClusterLeftOpenIsComparedWithItsLaterArchive() throws IOException {
+        applyCommands(client, createSource9Fill(1, "sent"));
+        runTradeDate(2);
+        applyCommands(client, createSource9Fill(1, "backlog"), createSource9Fill(3, "new"));
+        runTradeDate(3);
+        stopCluster();
+        startCluster();
+
+        applyCommands(client, createSource9Fill(1, "sent"), createSource9Fill(3, "new"));
+        assertThat(runTradeDate(2)).isEmpty();
+        assertThatThrownBy(() -> runTradeDate(3)).hasMessageContaining("which has more bookings");
     }
 
     @Test

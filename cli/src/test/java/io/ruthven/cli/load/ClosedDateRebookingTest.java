@@ -15,6 +15,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** A source's backlog of March 2 arrives after that date was closed. */
@@ -71,10 +73,12 @@ class ClosedDateRebookingTest {
         assertThat(getQuantity()).isEqualTo("511");
     }
 
-    @Test
-    void refusesRowsThatWouldHaveAnotherEffect() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void refusesRowsThatWouldHaveAnotherEffect(int version) throws IOException {
         stopCluster();
-        startCluster(LocalClusterSettings.DEFAULT.withServerSetting("max_state_machine_version", "2"));
+        startCluster(
+                LocalClusterSettings.DEFAULT.withServerSetting("max_state_machine_version", Integer.toString(version)));
         loadFills("2026-03-02,1,early-bust,,,,,cancel,busted,\n").assertExitStatus(0);
         cluster.loadCsv(
                         "splits",
@@ -85,16 +89,16 @@ class ClosedDateRebookingTest {
         String errors = loadFills("""
 2026-03-02,1,sent,1,1,5,10,,,
 2026-03-02,1,busted,1,1,4,10,,,
-2026-03-02,1,old-units,1,2,8,10,,,
 2026-03-02,1,late-bust,,,,,cancel,sent,
 """, OPTION).assertExitStatus(1).err();
 
-        assertThat(errors)
-                .contains(
-                        "contents_differ",
-                        "a pending amendment names it",
-                        "a split has changed its units",
-                        "original_date_closed");
+        assertThat(errors).contains("contents_differ", "a pending amendment names it", "original_date_closed");
+        if (version == 2) {
+            assertThat(loadFills("2026-03-02,1,old-units,1,2,8,10,,,\n", OPTION)
+                            .assertExitStatus(1)
+                            .err())
+                    .contains("a split has changed its units");
+        }
         assertThat(getQuantity()).isEqualTo("3");
     }
 

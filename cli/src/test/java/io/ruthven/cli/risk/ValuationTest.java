@@ -114,7 +114,7 @@ class ValuationTest {
         String profit = getFirmFigure("profit");
         assertThatThrownBy(() -> assertThat(profit).isEqualTo("0"))
                 .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("30000");
+                .hasMessageContaining("\"30000\"");
     }
 
     @Test
