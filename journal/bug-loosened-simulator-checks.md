@@ -24,3 +24,9 @@ Only the slow link then failed. It is rare among ordinary seeds, so I forced it 
 Tests: `SaturatedLinkScenarioTest`, and the check itself. Only a timeout changed, which the Spin model leaves arbitrary.
 
 **Cost.** On links with a round trip above 150 ms, an unanswered leader gets only the configured election timeout.
+
+## One restored check was stricter than the promise
+
+Fresh seed 8056576 got `unknown` with `out_of_order` for a retried correction. Its first attempt had been rejected under state machine version 1, which
+retains no result, and the retry followed the upgrade. Retention is promised from version 2 on, and evaluating it again could apply it out of order.
+The model now allows that answer for exactly the commands that version 1 rejected.

@@ -220,8 +220,9 @@ public final class ReferenceModel {
         boolean wasRejected = loggedResults.getOrDefault(command, List.of()).contains(REJECTED);
         boolean mayPrecedeItsVersion = command.getMinVersion() > firstVersion;
         if (reason == Reason.OUT_OF_ORDER) {
-            // Neither a rejection at admission nor that of a copy's original is retained for this client.
+            // No rejection at admission, under version 1 or of a copy's original is retained for this client.
             return mayPrecedeItsVersion
+                    || wasRejectedInVersion1(command)
                     || (wasRejected && command instanceof Fill && repeatedCommands.contains(command));
         }
         // Version 1 retains no results, so a client reports the rejection of its retry as unknown.
