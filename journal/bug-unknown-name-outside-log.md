@@ -21,9 +21,8 @@ equal quantity and price but another name is `unknown` too; the same fill with I
 
 ## That fix hid real conflicts
 
-A model reviewer found that a reused fill ID with another account's name got `unknown`, although no name had moved. Each replica now notes the position
-at which its definitions last changed, and a booking at or after it is compared exactly
-(`HttpApiTest.fillWithTheIdentityOfAnotherAccountsFillIsAConflict`). After any later definition, or a load of a later checkpoint, the result is still
-`unknown`, which is an expected failure there. Closing that needs a position for each definition in the checkpoint.
+A model reviewer found that a reused fill ID with another account's name got `unknown`, although no name had moved. A fix compared a booking exactly if it followed
+the last change of any definition. It was undone: a model tester showed that a fill in flight during a rename is logged after it with the old ID, so its unchanged retry
+became a `conflict` in 4 of 5 runs. That is a wrong answer, which `unknown` is not. `HttpApiTest` keeps an expected failure. A fix needs the names in the logged command.
 
 The placeholder's instrument ID can be that of a generated cash instrument. By reading, nothing follows: its quantity of zero is what rejects it.

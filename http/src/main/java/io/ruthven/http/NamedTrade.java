@@ -3,7 +3,6 @@ package io.ruthven.http;
 import io.ruthven.csv.InputField;
 import io.ruthven.csv.KeyKind;
 import io.ruthven.csv.booking.ReferenceIndex;
-import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.Execution;
@@ -25,18 +24,14 @@ record NamedTrade(Trade trade, boolean namesAccount, boolean namesInstrument) {
         return namesAccount || namesInstrument;
     }
 
-    /** Returns whether the booking with this trade's identity differs from it at most in the IDs of names that may have moved since. */
+    /** Returns whether the booking with this trade's identity differs from it at most in the IDs of its names. */
     boolean mayBeBooked(ApiCall call) {
-        long referencePosition =
-                new ByteReader(call.runQuery(Query.Table.REFERENCE_POSITION).fragment()).readVarLong();
         return HistoryPage.decode(
                         call.runQuery(new Query.Fill(trade.id().toBytes())).fragment())
                 .entries()
                 .stream()
                 .anyMatch(entry -> entry.command() instanceof Trade booked
-                        && (entry.position() >= referencePosition
-                                ? trade.hasSameContents(booked)
-                                : omitNamedIds(trade).hasSameContents(omitNamedIds(booked))));
+                        && omitNamedIds(trade).hasSameContents(omitNamedIds(booked)));
     }
 
     private Trade omitNamedIds(Trade source) {

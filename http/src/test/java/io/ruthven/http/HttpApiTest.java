@@ -174,16 +174,6 @@ class HttpApiTest {
                 .containsExactly("conflict", "conflict");
     }
 
-    @Test
-    void fillWithTheIdentityOfAnotherAccountsFillIsAConflict() throws Exception {
-        cluster.loadReferenceData(List.of(new Account(61, "booked", ""), new Account(62, "reused", "")), List.of());
-        assertThat(postFills(1, "/v1/fills", formatBody(formatFill("reused", 61, "")), "status"))
-                .containsExactly("applied");
-        assertThat(postNamedFill("booked")).containsExactly("applied");
-
-        assertThat(postNamedFill("reused")).containsExactly("conflict");
-    }
-
     /** The state does not keep which names a later definition has changed. */
     @Test
     @Tag("known-issue")

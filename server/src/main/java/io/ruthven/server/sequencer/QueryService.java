@@ -102,12 +102,6 @@ final class QueryService {
 
     /** Answers the reads whose barrier has been reached. Called once per poll of the sequencer. */
     void releaseReads() {
-        if (applier.isLoaded()) {
-            // An early observation shows that later fills were booked under the current names.
-            referenceTracker.observeCatalog(
-                    applier.getState().getReferenceData(),
-                    applier.getWatermark().position());
-        }
         barriers.releaseAppliedReads();
         tailWaiters.releaseWaiters(applier);
         inlineRowBudget = INLINE_ROWS_PER_POLL;
