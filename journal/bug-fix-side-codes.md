@@ -20,7 +20,8 @@ Rejected without a trial:
 - Keeping an early amendment in the gateway loses the cluster's check of the original's date, and its atomic effect.
 
 A repeated ExecID with another code and neither flag was at first left as a second fill. Now every fill is looked up under the
-other codes (`unmarkedRepeatWithAnotherSellCodeIsADuplicate`). Two sessions can still both look up before either submits, which
+other codes. Counting a match as a duplicate lost a fill, as a model tester of that fix showed: one ExecID can cover a sale and a short sale of two orders.
+A match without a flag is now unbooked, also in a replay (`unmarkedRepeatWithAnotherSellCodeIsUnbooked`). Two sessions can still both look up before either submits, which
 `simultaneousRepeatWithAnotherSellCodeIsADuplicate` shows as an expected failure. Designs against that race, none built:
 
 - A group of the fill and a correction that reserves the plain code's ID is atomic, but that correction competes with the venue's.
@@ -30,7 +31,7 @@ other codes (`unmarkedRepeatWithAnotherSellCodeIsADuplicate`). Two sessions can 
 
 ## Tests
 
-`copyWithAnotherSellCodeIsADuplicate`, `replayedFillIsADuplicateOfItsBookedCopy` and
+`copyWithAnotherSellCodeIsADuplicate`, `replayedFillIsNotBookedBesideItsCopy` and
 `earlyAmendmentsReachAFillWithAnotherSellCode` in `ReportBookerTest`; `ReleasedStoreTest`.
 
 ## Cost

@@ -64,6 +64,16 @@ final class OriginalResolver {
         return amendment == null || findBooking(amendment.originalId()).isPresent();
     }
 
+    /** Without PossDupFlag or PossResend, a fill that is booked under another Side code may be that of another order. */
+    static Optional<String> findAmbiguousRepeat(String message, Command stated, Command selected) {
+        return findAmendment(stated) != null || getId(stated).equals(getId(selected)) || ReportMapper.isCopy(message)
+                ? Optional.empty()
+                : Optional.of(
+                        "is booked with another Side code as " + getId(selected).text()
+                                + ", but is not marked as a copy; if it is another fill, book it with ruthven load fills as "
+                                + getId(stated).text() + "; then dismiss it");
+    }
+
     /** Legs are matched by their numbers, so an amendment of some of a group's legs would change the wrong ones. */
     Optional<String> findLegMismatch(Command command) {
         if (!(command instanceof Group group)

@@ -110,7 +110,11 @@ final class ReportBooker {
                 .mapToObj(index -> new ResolvedReport(
                         reports.get(index).message(),
                         commands.get(index),
-                        resolver.findLegMismatch(commands.get(index))))
+                        resolver.findLegMismatch(commands.get(index))
+                                .or(() -> OriginalResolver.findAmbiguousRepeat(
+                                        reports.get(index).message(),
+                                        reports.get(index).candidates().get(0),
+                                        commands.get(index)))))
                 .toList();
     }
 

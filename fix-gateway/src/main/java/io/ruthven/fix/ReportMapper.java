@@ -132,6 +132,18 @@ final class ReportMapper {
         }
     }
 
+    /** Returns whether a report that {@link #mapReport} has accepted says that it may repeat an earlier one. */
+    static boolean isCopy(String message) {
+        FieldList body = FieldList.parse(message);
+        return hasCopyFlag(body)
+                || (body.getText(Tags.MSG_TYPE).equals(XML_MESSAGE) && hasCopyFlag(unwrapMessage(body)));
+    }
+
+    private static boolean hasCopyFlag(FieldList message) {
+        return message.findText(Tags.POSS_DUP_FLAG).equals("Y")
+                || message.findText(Tags.POSS_RESEND).equals("Y");
+    }
+
     private static FieldList unwrapMessage(FieldList wrapper) {
         String data = wrapper.getText(Tags.XML_DATA);
         if (!data.startsWith(WRAPPER_START)
@@ -310,7 +322,12 @@ final class ReportMapper {
     /** The exchange is part of the key if the names have it, or if an execution shows the key on a second exchange. */
     private String selectKey(TradeFields trade, boolean isExecution) {
         FieldList terms = trade.terms();
-        String key = getKey(trade).formatKey(terms, trade.isLeg(), trade.tradeDate());
+        FieldList body = trade.body();
+        // An amendment's settlement period starts at its original's trade date.
+        LocalDate tradeDate = body.hasTag(Tags.EXEC_REF_ID) && body.hasTag(settings.originalTradeDateTag)
+                ? body.getDate(settings.originalTradeDateTag)
+                : trade.tradeDate();
+        String key = getKey(trade).formatKey(terms, trade.isLeg(), tradeDate);
         String exchange = getKey(trade).findConditionalValue(terms, Tags.SECURITY_EXCHANGE, trade.isLeg());
         if (exchange.isEmpty()) {
             return key;

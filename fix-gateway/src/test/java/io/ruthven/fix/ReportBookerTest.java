@@ -76,11 +76,12 @@ class ReportBookerTest {
     }
 
     @Test
-    void replayedFillIsADuplicateOfItsBookedCopy() throws Exception {
+    void replayedFillIsNotBookedBesideItsCopy() throws Exception {
         bookReports(createBooker(), "97=Y|17=E1|150=F|" + SALE);
         GatewayStore store = new GatewayStore(GatewayFixture.loadSettings(directory));
         store.unbooked.addReports(List.of(new StoredReport(frameReport("17=E1|150=F|" + SHORT_SALE), "")));
-        assertThat(store.replayReports(cluster)).isEqualTo(new ReportCounts(0, 1, 0, 0));
+        assertThat(store.replayReports(cluster)).isEqualTo(new ReportCounts(0, 0, 0, 1));
+        assertThat(cluster.appliedIds).containsExactly("E1:2");
     }
 
     @Test
@@ -215,12 +216,13 @@ class ReportBookerTest {
 
     /** Two sessions of one source could report a short sale with different codes, and neither marks it as a copy. */
     @Test
-    void unmarkedRepeatWithAnotherSellCodeIsADuplicate() throws Exception {
+    void unmarkedRepeatWithAnotherSellCodeIsUnbooked() throws Exception {
         bookReports(createBooker(), "17=E1|150=F|" + SHORT_SALE);
 
         assertThat(bookReports(
                         createBooker(), "17=E1|150=F|" + SALE, "17=E2|150=F|" + SALE, "17=E2|150=F|" + SHORT_SALE))
-                .isEmpty();
+                .hasSize(2)
+                .allMatch(reason -> reason.contains("another Side code"));
         assertThat(cluster.appliedIds).containsExactly("E1:5", "E2:2");
     }
 
@@ -321,6 +323,29 @@ class ReportBookerTest {
         assertThat(bookReports(booker, amendment + "555=2|" + FIRST_LEG + SECOND_LEG))
                 .isEmpty();
         assertThat(cluster.appliedIds).containsExactly("S1:1#1", "S1:1#2", "S2:1#1", "S2:1#2");
+    }
+
+    @Test
+    void laterCorrectionOfAForwardKeepsItsKey() throws Exception {
+        String correction = "17=K1|19=E1|150=G|1125=20260302|64=20260305|" + PURCHASE.replace("IBM", "EUR/USD");
+
+        assertThat(bookReports(createBooker(), correction))
+                .singleElement()
+                .asString()
+                .contains("EUR/USD|64=");
+    }
+
+    /** The cluster applies a pending cancel when its fill arrives, whatever the group's other legs. */
+    @Test
+    @Tag("known-issue")
+    void earlyCancelOfOneLegIsNotLogged() throws Exception {
+        ReportBooker booker = createBooker("RuthvenMultileg=group");
+        bookReports(booker, "17=S2|19=S1|150=H|442=3|" + PURCHASE + "555=1|" + FIRST_LEG);
+        assertThat(bookReports(booker, SPREAD)).isEmpty();
+
+        assertThatThrownBy(() -> assertThat(cluster.bookings.keySet()).doesNotContain(createId("S2:1#1")))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("S1:1#2");
     }
 
     @Test

@@ -100,6 +100,7 @@ class LearnerRestoreScenarioTest {
         long position =
                 cluster.awaitResult(startClient(1).readPositions(1, 0, 0)).position();
 
+        assertThat(position).isGreaterThanOrEqualTo(receivedPosition);
         assertThatThrownBy(() -> assertThat(position)
                         .isGreaterThanOrEqualTo(cluster.getModel().getPosition()))
                 .isInstanceOf(AssertionError.class)
