@@ -17,7 +17,7 @@ three faults, against 24, 32 and 31 s for release 0.2.0.
 
 The factor of 2 to 4 did not repeat, and nothing was changed. Amendments cost about three times the CPU under version 3, which is about a tenth of apply.
 A replica catches up at its replay rate less the 270,000 commands/s that keep arriving, so a small loss, or a noisy host, lengthens that time a lot.
-Three runs cannot exclude a slowdown of half.
+Three runs cannot exclude a slowdown of half. A later run with 500 reversals/s took 71, 45, 42 and 19 s, the first beside other work.
 
 Wrong guesses: the check of an opening position against retired rows, which is as prominent in the profile of 0.2.0 because it drains a shard's queue;
 and long compilations of the new rules, none of which is among the 14 longest.

@@ -226,6 +226,30 @@ class ReportBookerTest {
         assertThat(cluster.appliedIds).containsExactly("E1:5", "E2:2");
     }
 
+    @Test
+    @Tag("known-issue")
+    void resentFillOfAnotherOrderIsNotDropped() throws Exception {
+        List<String> reasons =
+                bookReports(createBooker(), "17=E1|37=A|150=F|" + SHORT_SALE, "43=Y|17=E1|37=B|150=F|" + SALE);
+
+        assertThatThrownBy(() -> assertThat("accounted for " + (cluster.appliedIds.size() + reasons.size()))
+                        .isEqualTo("accounted for 2"))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("accounted for 1");
+    }
+
+    @Test
+    @Tag("known-issue")
+    void cancelOfAnUnbookedRepeatLeavesTheOtherOrder() throws Exception {
+        bookReports(createBooker(), "17=E1|37=A|150=F|" + SHORT_SALE, "17=E1|37=B|150=F|" + SALE);
+        bookReports(createBooker(), "17=C1|19=E1|37=B|150=H|" + SALE);
+
+        assertThatThrownBy(() -> assertThat(String.valueOf(cluster.bookings.get(createId("C1:2"))))
+                        .doesNotContain("E1:5"))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("Cancel");
+    }
+
     /** The second session books its copy between the first one's lookup and submission. */
     @Test
     @Tag("known-issue")

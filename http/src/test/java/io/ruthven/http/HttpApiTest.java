@@ -174,6 +174,21 @@ class HttpApiTest {
                 .containsExactly("conflict", "conflict");
     }
 
+    /** The log does not keep the name under which a fill was sent. */
+    @Test
+    @Tag("known-issue")
+    void fillWithTheIdentityOfAnotherAccountsFillIsAConflict() throws Exception {
+        cluster.loadReferenceData(List.of(new Account(61, "booked", ""), new Account(62, "reused", "")), List.of());
+        assertThat(postFills(1, "/v1/fills", formatBody(formatFill("reused", 61, "")), "status"))
+                .containsExactly("applied");
+        assertThat(postNamedFill("booked")).containsExactly("applied");
+        var statuses = postNamedFill("reused");
+
+        assertThatThrownBy(() -> assertThat(statuses).containsExactly("conflict"))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("unknown");
+    }
+
     /** The state does not keep which names a later definition has changed. */
     @Test
     @Tag("known-issue")
