@@ -15,6 +15,7 @@ import io.ruthven.simulator.workload.LearnerWorkload;
 import io.ruthven.simulator.workload.Workload;
 import io.ruthven.state.StateMachine;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -25,10 +26,8 @@ public final class Simulation {
     private static final List<Integer> VOTER_COUNTS = List.of(1, 3, 3, 3, 3, 3, 3, 3, 3, 5, 5, 5);
 
     private final SimulatedCluster cluster;
-    private final int versionBeforeUpgrade;
 
     public Simulation(long seed) {
-        versionBeforeUpgrade = 1 + Math.floorMod(seed, StateMachine.VERSION - 1);
         Scheduler scheduler = new Scheduler(seed);
         SplittableRandom random = scheduler.getRandom();
         cluster = new SimulatedCluster(
@@ -37,20 +36,30 @@ public final class Simulation {
 
     /** Throws {@link AssertionError} at the first violation. */
     public Trace run() {
-        return cluster.getRandom().nextInt(10) == 0 ? runWithUpgrade() : runPhases(List.of(() -> {}));
+        return switch (cluster.getRandom().nextInt(10)) {
+            case 0 -> runWithUpgrade(1, StateMachine.VERSION);
+            case 1 -> runWithUpgrade(2, StateMachine.VERSION);
+            case 2 -> runWithUpgrade(1, 2, StateMachine.VERSION);
+            default -> runPhases(List.of(() -> {}));
+        };
     }
 
-    /** Starts at an earlier state machine version, and upgrades the voters between two phases of faults. */
-    private Trace runWithUpgrade() {
-        cluster.getReplicas().forEach(replica -> replica.restartWithVersion(versionBeforeUpgrade));
-        return runPhases(List.of(() -> {}, this::upgradeReplicas));
+    /** Starts at an earlier state machine version, and upgrades the voters between each two phases of faults. */
+    private Trace runWithUpgrade(int firstVersion, int... laterVersions) {
+        cluster.getReplicas().forEach(replica -> replica.restartWithVersion(firstVersion));
+        List<Runnable> phaseSetups = new ArrayList<>();
+        phaseSetups.add(() -> {});
+        for (int version : laterVersions) {
+            phaseSetups.add(() -> upgradeReplicas(version));
+        }
+        return runPhases(phaseSetups);
     }
 
     /** The version is activated after the last restart, so the faults of the next phase can interrupt that. */
-    private void upgradeReplicas() {
+    private void upgradeReplicas(int version) {
         for (SimulatedReplica replica : cluster.getReplicas()) {
             cluster.awaitHealthyReplicas();
-            replica.restartWithVersion(StateMachine.VERSION);
+            replica.restartWithVersion(version);
         }
         cluster.getTrace().countEvent(Counter.CLUSTER_UPGRADED);
     }

@@ -14,7 +14,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
-    private static final int SEED_COUNT = 300;
+    private static final int SEED_COUNT = 400;
 
     @Test
     void fixedSeedsPassAndReachEveryFaultAndRecoveryPath() throws InterruptedException {
