@@ -4,18 +4,28 @@ import static io.ruthven.state.Commands.STOCK;
 import static io.ruthven.state.Commands.createBackOfficeId;
 import static io.ruthven.state.Commands.createCorrection;
 import static io.ruthven.state.Commands.createFill;
+import static io.ruthven.state.Commands.createId;
 import static io.ruthven.state.Commands.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.Correction;
+import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.Split;
+import io.ruthven.protocol.command.Trade;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,12 +54,36 @@ class RebookedTradeTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void openingOfTheNewDateStandsForTheFill(boolean isFillFirst) {
-        OpeningPosition opening = new OpeningPosition(
-                createBackOfficeId("opening"), 1, STOCK, BigDecimal.TEN, BigDecimal.ZERO, "opening");
+        OpeningPosition opening = createOpening(1);
         state.requireApplied(isFillFirst ? FILL : opening);
         state.restartMachine(1);
 
         state.requireRejected(isFillFirst ? opening : FILL, Reason.ROW_HAS_BALANCE);
+    }
+
+    @Test
+    void openingTreatsARebookedChainLikeOneWhoseDateIsOpen() {
+        for (int seed = 0; seed < 500; seed++) {
+            StateFixture open = new StateFixture();
+            StateFixture rebooked = new StateFixture();
+            List<Result> expected = generateCommands(seed, text -> createId(-1, text)).stream()
+                    .map(open::applyCommand)
+                    .toList();
+            List<Result> actual = generateCommands(seed, text -> createId("late-20260302:" + text)).stream()
+                    .map(rebooked::applyCommand)
+                    .toList();
+            assertThat(rebooked.getNonZeroRows()).as("seed %d", seed).isEqualTo(open.getNonZeroRows());
+            assertThat(actual).as("seed %d", seed).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void openingStandsForARebookedCorrectionThatALaterDateSupersedes() {
+        state.requireApplied(
+                FILL,
+                createCorrection("E3", TEXT, "4", "1"),
+                new Correction(createId("late-20260302:E2"), FILL.id(), createExecution(2, 4)));
+        state.requireRejected(createOpening(2), Reason.ROW_HAS_BALANCE);
     }
 
     @Test
@@ -66,5 +100,32 @@ class RebookedTradeTest {
         state.requireApplied(SPLIT, createFill(text, "4", "1"));
 
         assertThat(state.getRows()).containsExactly(createRow(STOCK, "4", "-4"));
+    }
+
+    /** {@code earlierIdFactory} gives the identities of the date before the opening. */
+    private static List<Command> generateCommands(int seed, Function<String, FillId> earlierIdFactory) {
+        Random random = new Random(seed);
+        List<Command> commands =
+                new ArrayList<>(List.of(new Fill(earlierIdFactory.apply("E0"), createExecution(1, 100))));
+        for (int index = 1; index <= 3; index++) {
+            FillId id = random.nextInt(3) == 0 ? createId("E" + index) : earlierIdFactory.apply("E" + index);
+            FillId originalId = ((Trade) commands.get(random.nextInt(index))).id();
+            commands.add(
+                    random.nextInt(5) == 0
+                            ? new Cancel(id, originalId)
+                            : new Correction(id, originalId, createExecution(1 + random.nextInt(2), index)));
+        }
+        commands.add(createOpening(2));
+        Collections.shuffle(commands, random);
+        return commands;
+    }
+
+    private static Execution createExecution(int accountId, int quantity) {
+        return new Execution(accountId, STOCK, BigDecimal.valueOf(quantity), BigDecimal.ONE, 0);
+    }
+
+    private static OpeningPosition createOpening(int accountId) {
+        return new OpeningPosition(
+                createBackOfficeId("opening"), accountId, STOCK, BigDecimal.TEN, BigDecimal.ZERO, "opening");
     }
 }

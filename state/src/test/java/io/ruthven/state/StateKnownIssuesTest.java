@@ -7,14 +7,12 @@ import static io.ruthven.state.Commands.createFill;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Retirement;
-import io.ruthven.protocol.command.Split;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.UUID;
@@ -40,21 +38,6 @@ class StateKnownIssuesTest {
         assertThatThrownBy(() -> state.requireRejected(opening, Reason.ROW_HAS_BALANCE))
                 .isInstanceOf(AssertionError.class)
                 .hasMessageContaining("APPLIED");
-    }
-
-    @Test
-    void correctionFromBeforeASplitHasOneEffectInEitherOrder() {
-        Split split = new Split(createBackOfficeId(1, "split"), STOCK, 2, 1, "2 for 1");
-        Fill fill = createFill("a", "100", "0");
-        Correction correction = createCorrection("c", "a", "70", "0");
-        StateFixture correctionFirst = new StateFixture();
-        correctionFirst.requireApplied(split, correction, fill);
-        StateFixture fillFirst = new StateFixture();
-        List.of(split, fill, correction).forEach(fillFirst::applyCommand);
-
-        assertThatThrownBy(() -> assertThat(fillFirst.getRows()).isEqualTo(correctionFirst.getRows()))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContainingAll("quantity=200", "quantity=140");
     }
 
     @Test

@@ -288,6 +288,66 @@ class TradeDateRulesTest {
         assertThat(upgraded.getRowsOfDate(0)).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void expiryClosesARowWithALaterOpeningUnderThatDate(int openingQuantity) {
+        Expiry expiry = new Expiry(
+                createBackOfficeId("expiry"),
+                STOCK,
+                BigDecimal.ONE,
+                new Expiry.Delivery(OPTION, BigDecimal.ONE, BigDecimal.ZERO),
+                "merger");
+        state.requireApplied(
+                new OpeningPosition(
+                        createBackOfficeId(1, "opening"),
+                        1,
+                        STOCK,
+                        BigDecimal.valueOf(openingQuantity),
+                        BigDecimal.ZERO,
+                        "opening"),
+                createFill(createId(1, "a"), STOCK, "5", "0"));
+        state.restartMachine(1);
+        state.requireApplied(expiry);
+        String quantity = Integer.toString(openingQuantity + 5);
+        assertThat(state.getRows()).containsExactly(createRow(STOCK, "0", quantity), createRow(OPTION, quantity, "0"));
+        assertThat(state.getRowsOfDate(0)).isEmpty();
+
+        state.requireApplied(new Reversal(createBackOfficeId("undo"), expiry.id(), "error"));
+        assertThat(state.getNonZeroRows()).containsExactly(createRow(STOCK, quantity, "0"));
+        assertThat(state.getRowsOfDate(0)).isEmpty();
+        state.assertCutIsRebuiltExactly();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void correctionOfAFillThatArrivesAfterASplitHasOneEffectInEveryOrder(int correctionIndex) {
+        List<Command> commands = new ArrayList<>(List.of(SPLIT, createFill("a", "100", "0")));
+        commands.add(correctionIndex, createCorrection("c", "a", "70", "0"));
+        commands.forEach(state::requireApplied);
+        assertThat(state.getRowsOfDate(0)).containsExactly(createRow(STOCK, "70", "0"));
+        assertThat(state.getRows()).containsExactly(createRow(STOCK, "140", "0"));
+
+        state.requireApplied(new Reversal(createBackOfficeId(1, "undo"), SPLIT.id(), "error"));
+        assertThat(state.getRows()).containsExactly(createRow(STOCK, "70", "0"));
+    }
+
+    @Test
+    void fillThatWasBookedBeforeASplitIsNotAmended() {
+        long position = state.requireApplied(createFill("a", "100", "0"), SPLIT);
+        state.requireRejected(createCancel("x", "a"), Reason.ORIGINAL_BEFORE_SPLIT_OR_EXPIRY, position);
+    }
+
+    /** An adjustment may have replaced the rejected cancel. */
+    @Test
+    void cancelThatVersion2RejectedForASplitIsStillRejectedAfterTheUpgrade() {
+        StateFixture upgraded = new StateFixture(2);
+        long position = upgraded.requireApplied(SPLIT);
+        upgraded.requireApplied(createFill("a", "100", "0"));
+        upgraded.requireRejected(createCancel("x", "a"), Reason.ORIGINAL_BEFORE_SPLIT_OR_EXPIRY, position);
+        upgraded.requireApplied(createGenesis(3));
+        upgraded.requireRejected(createCancel("x", "a"), Reason.ORIGINAL_BEFORE_SPLIT_OR_EXPIRY, position);
+    }
+
     private static OpeningPosition createOpening(int accountId, int dayOffset) {
         return new OpeningPosition(
                 createBackOfficeId(dayOffset, "opening"),

@@ -187,6 +187,17 @@ final class Book {
                 instrumentId, Split.class, split -> split.getTradeDate().isAfter(date));
     }
 
+    /** A split converts the amendments of a fill that followed it under version 3. */
+    void requireAmendable(int instrumentId, Booked fill) {
+        requireUndoable(instrumentId, fill.position(), LocalDate.MAX);
+        require(findActions(
+                        instrumentId,
+                        Split.class,
+                        split -> split.getTradeDate().isAfter(fill.getTradeDate())
+                                && fill.position() < Math.max(split.position(), version3Position))
+                .isEmpty());
+    }
+
     void requireUndoable(int instrumentId, long changePosition, LocalDate unitsDate) {
         Booked version1Action = latestVersion1Actions.get(instrumentId);
         require(version1Action == null || version1Action.position() <= changePosition);

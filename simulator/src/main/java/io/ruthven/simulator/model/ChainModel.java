@@ -312,7 +312,7 @@ final class ChainModel {
 
     private void requireUndoable(Book.Booked root, @Nullable Execution contents) {
         if (contents != null) {
-            book.requireUndoable(contents.instrumentId(), root.position(), root.getTradeDate());
+            book.requireAmendable(contents.instrumentId(), root);
         }
     }
 

@@ -159,7 +159,7 @@ final class RuleModel implements Booking.Visitor, CorporateAction.ActionVisitor 
         Book.require(findExpiries(split).isEmpty()
                 && book.findSplitsAfter(split.instrumentId(), exDate.minusDays(1))
                         .isEmpty());
-        for (Row row : book.isAtLeastVersion3() ? book.getRowsOf(split.instrumentId()) : findAffectedRows(split)) {
+        for (Row row : findAffectedRows(split)) {
             sumByDate(
                             split,
                             book.streamChanges(row)
@@ -257,7 +257,8 @@ final class RuleModel implements Booking.Visitor, CorporateAction.ActionVisitor 
 
     private List<Row> findAffectedRows(CorporateAction action) {
         return book.getRowsOf(action.instrumentId()).stream()
-                .filter(row -> !book.isOpenedAfter(row, action.id().tradeDate()))
+                .filter(row -> book.isAtLeastVersion3()
+                        || !book.isOpenedAfter(row, action.id().tradeDate()))
                 .toList();
     }
 

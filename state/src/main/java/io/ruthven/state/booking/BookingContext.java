@@ -10,6 +10,7 @@ import io.ruthven.protocol.command.InstrumentUnits;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.RebookedIds;
+import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.state.catalog.ActionCatalog;
 import io.ruthven.state.catalog.Catalogs;
@@ -20,6 +21,7 @@ import io.ruthven.state.position.Balance;
 import io.ruthven.state.position.PositionStore;
 import io.ruthven.state.position.RowDates;
 import io.ruthven.state.prepare.PreparedBatch;
+import java.util.List;
 
 /** The state that bookings read and change. */
 record BookingContext(
@@ -146,9 +148,28 @@ record BookingContext(
 
     /** Rejects undoing a change, made at {@code position} in the units of {@code epochDay}, that a split or expiry has used. */
     void rejectIfSuperseded(int instrumentId, long position, int epochDay) {
+        rejectIfSuperseded(instrumentId, position, getActions().getSplitsAfter(instrumentId, epochDay));
+    }
+
+    /**
+     * Does the same for a fill at {@code position}. A split that converted the fill on its arrival also converts its amendments,
+     * unless version 2 may have rejected one, which an adjustment has then replaced.
+     */
+    void rejectIfFillSuperseded(int instrumentId, long position, int epochDay) {
+        List<BookedAction<Split>> splits = getActions().getSplitsAfter(instrumentId, epochDay);
+        if (!splits.isEmpty()
+                && isAtLeastVersion3()
+                && position > catalogs.getLog().getVersion3Position()) {
+            splits =
+                    splits.stream().filter(split -> split.position() > position).toList();
+        }
+        rejectIfSuperseded(instrumentId, position, splits);
+    }
+
+    private void rejectIfSuperseded(int instrumentId, long position, List<BookedAction<Split>> splits) {
         Reason reason = Reason.ORIGINAL_BEFORE_SPLIT_OR_EXPIRY;
         RejectionException.rejectIf(catalogs.getReference().getVersion1ActionPosition(instrumentId) > position, reason);
-        RejectionException.rejectIfAny(getActions().getSplitsAfter(instrumentId, epochDay), reason);
+        RejectionException.rejectIfAny(splits, reason);
         for (BookedAction<Expiry> expiry : getActions().getExpiries(instrumentId)) {
             if (expiry.position() > position) {
                 throw new RejectionException(reason, expiry.position());

@@ -10,7 +10,9 @@ import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.RebookedIds;
 import io.ruthven.protocol.command.Trade;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -57,15 +59,15 @@ record ChainTimeline(Fill root, List<Step> steps) {
 
     /** Returns the timeline with {@code added}, or throws {@link RejectionException}. */
     ChainTimeline withStep(Step added) {
-        int epochDay = getEpochDay(added);
-        if (steps.stream().anyMatch(step -> getEpochDay(step) <= epochDay && PRECEDENCE.compare(step, added) >= 0)) {
+        long dateKey = getDateKey(added);
+        if (steps.stream().anyMatch(step -> getDateKey(step) <= dateKey && PRECEDENCE.compare(step, added) >= 0)) {
             return this;
         }
         List<Step> remaining = Stream.concat(
                         steps.stream()
-                                .filter(step -> getEpochDay(step) < epochDay || PRECEDENCE.compare(step, added) > 0),
+                                .filter(step -> getDateKey(step) < dateKey || PRECEDENCE.compare(step, added) > 0),
                         Stream.of(added))
-                .sorted(Comparator.comparingInt(this::getEpochDay))
+                .sorted(Comparator.<Step>comparingLong(this::getDateKey))
                 .toList();
         rejectIf(remaining.size() > MAX_STEP_COUNT, Reason.OVERFLOW);
         return new ChainTimeline(root, remaining);
@@ -73,14 +75,14 @@ record ChainTimeline(Fill root, List<Step> steps) {
 
     /** Returns, in date order, what turns each date's recorded changes into those of {@code next}. */
     List<Replacement> findReplacements(ChainTimeline next) {
-        NavigableMap<Integer, Trade> bookingsByDay = new TreeMap<>();
+        NavigableMap<Long, Trade> bookingsByDateKey = new TreeMap<>();
         Stream.concat(steps.stream(), next.steps.stream())
-                .forEach(step -> bookingsByDay.put(getEpochDay(step), getDatedBooking(step.amendment())));
+                .forEach(step -> bookingsByDateKey.put(getDateKey(step), getDatedBooking(step.amendment())));
         List<Replacement> replacements = new ArrayList<>();
-        bookingsByDay.forEach((day, booking) -> {
-            List<Execution> removed = listContents(getContents(day), next.getContents(day - 1));
+        bookingsByDateKey.forEach((dateKey, booking) -> {
+            List<Execution> removed = listContents(getContents(dateKey), next.getContents(dateKey - 1));
             List<Execution> added = new ArrayList<>();
-            for (Execution execution : listContents(getContents(day - 1), next.getContents(day))) {
+            for (Execution execution : listContents(getContents(dateKey - 1), next.getContents(dateKey))) {
                 if (!removed.remove(execution)) {
                     added.add(execution);
                 }
@@ -94,8 +96,7 @@ record ChainTimeline(Fill root, List<Step> steps) {
 
     /** Returns whether the last step counts from a later date than {@code amendment} would. */
     boolean endsAfter(Amendment amendment) {
-        return getEpochDay(steps.get(steps.size() - 1))
-                > getDatedBooking(amendment).id().getEpochDay();
+        return getDateKey(steps.get(steps.size() - 1)) > getDateKey(amendment);
     }
 
     /** Returns the booking whose trade date the changes of {@code amendment} have. */
@@ -103,18 +104,25 @@ record ChainTimeline(Fill root, List<Step> steps) {
         return amendment.id().getEpochDay() < root.id().getEpochDay() ? root : amendment;
     }
 
-    private @Nullable Execution getContents(int epochDay) {
+    private @Nullable Execution getContents(long dateKey) {
         Execution contents = root.execution();
         for (Step step : steps) {
-            if (getEpochDay(step) <= epochDay) {
+            if (getDateKey(step) <= dateKey) {
                 contents = step.amendment() instanceof Correction correction ? correction.execution() : null;
             }
         }
         return contents;
     }
 
-    private int getEpochDay(Step step) {
-        return getDatedBooking(step.amendment()).id().getEpochDay();
+    private long getDateKey(Step step) {
+        return getDateKey(step.amendment());
+    }
+
+    /** Orders by trade date and then by the closed date of a rebooking, which decides what an opening position includes. */
+    private long getDateKey(Amendment amendment) {
+        FillId id = getDatedBooking(amendment).id();
+        return (long) id.getEpochDay() << Integer.SIZE
+                | Math.max(RebookedIds.getOriginalEpochDay(root.id()), RebookedIds.getOriginalEpochDay(id));
     }
 
     private static List<Execution> listContents(@Nullable Execution first, @Nullable Execution second) {

@@ -94,7 +94,7 @@ final class CorporateActionPlan implements CorporateAction.ActionVisitor {
         LaterQuantities later =
                 isAtLeastVersion3() ? history.findLaterQuantities(expiry, findLastEpochDay()) : new LaterQuantities();
         changeRows(Reason.EXCESS_DECIMALS, row -> {
-            if (!isOpenedAfterAction(row)) {
+            if (isAffected(row)) {
                 changeQuantities(
                         row,
                         later,
@@ -154,7 +154,7 @@ final class CorporateActionPlan implements CorporateAction.ActionVisitor {
                     : history.sumNewUnits(split, lastEpochDay);
         }
         changeRows(Reason.INEXACT_SPLIT, row -> {
-            if (isAtLeastVersion3() || !isOpenedAfterAction(row)) {
+            if (isAffected(row)) {
                 changeQuantities(row, later, (booking, quantity) -> convertQuantity(row, booking, quantity, split));
             }
         });
@@ -318,9 +318,10 @@ final class CorporateActionPlan implements CorporateAction.ActionVisitor {
                 .orElse(-1);
     }
 
-    /** Such a row's opening position already includes the action. */
-    private boolean isOpenedAfterAction(Row row) {
-        return RowDates.opensAfter(row.firstTradeDate(), action.id().getEpochDay());
+    /** Before version 3, an action skips a row whose opening position has a later date. */
+    private boolean isAffected(Row row) {
+        return isAtLeastVersion3()
+                || !RowDates.opensAfter(row.firstTradeDate(), action.id().getEpochDay());
     }
 
     private boolean isLater(Booking booking) {

@@ -462,7 +462,7 @@ final class TradeRules {
 
     private void rejectIfSuperseded(Chain chain, @Nullable Execution contents) {
         if (contents != null) {
-            context.rejectIfSuperseded(
+            context.rejectIfFillSuperseded(
                     contents.instrumentId(), chain.getRootPosition(), context.getOriginalEpochDay(chain.getRootId()));
         }
     }
