@@ -9,6 +9,7 @@ import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.transport.Dialer;
 import io.ruthven.consensus.RaftSettings;
 import io.ruthven.consensus.ResumeRecord;
+import io.ruthven.history.HistorySettings;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.DeleteHistory;
@@ -17,6 +18,7 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.ReleaseCut;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.handshake.Token;
 import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.server.Replica;
@@ -30,6 +32,7 @@ import io.ruthven.server.store.Backup;
 import io.ruthven.server.store.BackupDownload;
 import io.ruthven.server.store.FileSource;
 import io.ruthven.server.store.RemoteFileSource;
+import io.ruthven.server.store.StoreSettings;
 import io.ruthven.simulator.cluster.SimulatedClient;
 import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedReplica;
@@ -41,6 +44,7 @@ import io.ruthven.simulator.workload.Workload;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.MemoryDirectory;
 import io.ruthven.storage.log.LogReader;
+import io.ruthven.storage.sealed.SealedFileInfo;
 import io.ruthven.storage.sealed.SealedFileNames;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -74,6 +78,42 @@ class BackupScenarioTest {
 
     static LongStream listSeeds() {
         return LongStream.range(0, SEED_COUNT);
+    }
+
+    @Test
+    void backupThatExceedsTheDiskRestoresIntoTheArchive() {
+        Scenario scenario = new Scenario(1);
+        cluster = scenario.cluster;
+        operator = scenario.client;
+        scenario.commitFills(10);
+        Cut oldCut = cluster.awaitResult(operator.createCut("old")).orElseThrow();
+        for (int day = 0; day < 20; day++) {
+            scenario.commitFills(100);
+            scenario.runEndOfDay(scenario.workload.getGenerator().getTradeDate());
+            scenario.workload.getGenerator().advanceTradeDate();
+        }
+        List<Fill> openFills = scenario.commitFills(10);
+        long minPosition = scenario.submitCommand(new Checkpoint()).position();
+        long position = cluster.awaitResult(startDownload(minPosition)).orElseThrow();
+        MemoryDirectory disk = new MemoryDirectory(2);
+        MemoryDirectory archive = new MemoryDirectory(3);
+        Backup backup = new Backup(backupDisk, position, step -> {
+            // The log, which follows the last file, is larger than this whole backup.
+            if (step.endsWith(SealedFileNames.formatName(SealedFileNames.CHECKPOINTS, position))) {
+                disk.setCapacityBytes(Long.MAX_VALUE);
+            }
+        });
+        disk.setCapacityBytes(
+                backup.listFiles().stream().mapToLong(SealedFileInfo::size).sum() / 2);
+
+        backup.restoreReplica(disk, 1, List.of(1), new UUID(7, 7), archive);
+
+        RuthvenClient client = startRestoredCluster(disk, StoreSettings.TINY.withArchive(archive));
+        assertThat(openFills)
+                .allMatch(fill -> cluster.awaitResult(client.submit(fill)).status() == Status.DUPLICATE);
+        assertThat(cluster.awaitResult(client.getCutClient().getCut(oldCut.getPosition()))
+                        .getChecksum())
+                .isEqualTo(oldCut.getChecksum());
     }
 
     /** The workload continues, and a source loses power, during the download. */
@@ -300,8 +340,8 @@ class BackupScenarioTest {
         backup.verifyFiles();
         assertThat(backup.readSummary().lastFills()).isNotEmpty();
         MemoryDirectory disk = new MemoryDirectory(2);
-        backup.restoreReplica(disk, 1, List.of(1), new UUID(7, 7));
-        RuthvenClient client = startRestoredCluster(disk);
+        backup.restoreReplica(disk, 1, List.of(1), new UUID(7, 7), null);
+        RuthvenClient client = startRestoredCluster(disk, StoreSettings.TINY);
         for (Row row : cluster.getModel()
                 .getRowsAt(Math.min(position, cluster.getModel().getPosition()))) {
             PositionRow actual = cluster.awaitResult(client.readPositions(row.accountId(), row.instrumentId(), 0))
@@ -320,7 +360,7 @@ class BackupScenarioTest {
         return client;
     }
 
-    private RuthvenClient startRestoredCluster(DataDirectory disk) {
+    private RuthvenClient startRestoredCluster(DataDirectory disk, StoreSettings store) {
         ClusterConfig config =
                 ClusterConfig.of(Map.of(1, InetSocketAddress.createUnresolved("restored", 1)), OPERATOR_TOKEN);
         PrincipalRegistry principals =
@@ -328,7 +368,7 @@ class BackupScenarioTest {
         Replica unused = new Replica(
                 1,
                 config,
-                ReplicaSettings.createSmall(RaftSettings.DEFAULT, 1, 40),
+                ReplicaSettings.createSmall(RaftSettings.DEFAULT, 1, 40, store, HistorySettings.TINY),
                 startProcess("restored"),
                 disk,
                 ByteBuffer.allocate(ResumeRecord.SIZE_BYTES),

@@ -9,6 +9,7 @@ import io.ruthven.cli.framework.UsageException;
 import io.ruthven.cli.local.LocalCluster;
 import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.server.settings.ReplicaSettings;
 import io.ruthven.server.store.Backup;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.DiskDirectory;
@@ -63,8 +64,11 @@ public final class RestoreCommand extends BaseCommand {
             description = "On every machine but the first: the new cluster ID that the first printed.")
     private @Nullable UUID givenClusterId;
 
-    /** The voters of the new cluster, and the data directories of those on this machine. */
-    private record Targets(List<Integer> voterIds, Map<Integer, Path> directories) {}
+    /** The voters of the new cluster, the data directories of those on this machine, and its archive. */
+    private record Targets(
+            List<Integer> voterIds,
+            Map<Integer, Path> directories,
+            @Nullable DataDirectory archive) {}
 
     @Override
     protected ExitStatus runCommand() throws IOException {
@@ -90,7 +94,7 @@ public final class RestoreCommand extends BaseCommand {
             DiskDirectory.createDirectories(marker.toAbsolutePath());
             targets.directories.forEach((id, directory) -> {
                 try (DataDirectory target = DiskDirectory.open(directory)) {
-                    backup.restoreReplica(target, id, targets.voterIds, clusterId);
+                    backup.restoreReplica(target, id, targets.voterIds, clusterId, targets.archive);
                 }
             });
         }
@@ -128,7 +132,8 @@ public final class RestoreCommand extends BaseCommand {
             ClusterConfig config = ClusterConfig.loadForReplica(configFile, replicaId);
             return new Targets(
                     config.getReplicaIds(),
-                    Map.of(ClientOptions.resolveReplicaId("--id", replicaId, config), dataDirectory));
+                    Map.of(ClientOptions.resolveReplicaId("--id", replicaId, config), dataDirectory),
+                    ReplicaSettings.parseArchive(config.getServerSettings()));
         }
         if (localDirectory == null || configFile != null || replicaId != null || dataDirectory != null) {
             throw new UsageException("pass either --directory, or --config, --id and --data-directory");
@@ -138,7 +143,7 @@ public final class RestoreCommand extends BaseCommand {
         for (int id = 1; id <= replicaCount; id++) {
             directories.put(id, localDirectory.resolve("replica-" + id));
         }
-        return new Targets(List.copyOf(directories.keySet()), directories);
+        return new Targets(List.copyOf(directories.keySet()), directories, null);
     }
 
     /** Returns whether a replica has run on the result of an interrupted restore. */

@@ -13,6 +13,7 @@ import io.ruthven.server.cut.CutSettings;
 import io.ruthven.server.store.StoreSettings;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.position.PositionSettings;
+import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.DiskDirectory;
 import io.ruthven.storage.file.TimeoutDirectory;
 import io.ruthven.storage.log.LogSettings;
@@ -132,17 +133,24 @@ public record ReplicaSettings(
     }
 
     private static StoreSettings parseStore(SettingValues values) {
-        Path archive = values.takeAbsolutePath("archive_directory");
-        StoreSettings defaults = archive == null
-                ? StoreSettings.DEFAULT
-                : StoreSettings.DEFAULT.withArchive(
-                        new TimeoutDirectory(DiskDirectory.openShared(archive), ARCHIVE_READ_TIMEOUT));
+        DataDirectory archive = parseArchive(values);
+        StoreSettings defaults = archive == null ? StoreSettings.DEFAULT : StoreSettings.DEFAULT.withArchive(archive);
         int scrubSeconds = values.takeInt(
                 "scrub_interval_s", (int) NANOSECONDS.toSeconds(defaults.scrubIntervalNs()), 1, 1_000_000);
         return defaults.withScrubIntervalNs(SECONDS.toNanos(scrubSeconds))
                 .withUnitChangeResults(values.takeResultsById("unit_change_results"))
                 .withScrubPercent(values.takeInt("scrub_percent", defaults.scrubPercent(), 1, 100))
                 .withTransferPercent(values.takeInt("transfer_percent", defaults.transferPercent(), 1, 100));
+    }
+
+    /** Returns the {@code archive_directory} among the {@code server.*} entries of the configuration. Does no I/O. */
+    public static @Nullable DataDirectory parseArchive(Map<String, String> entries) {
+        return parseArchive(new SettingValues(entries));
+    }
+
+    private static @Nullable DataDirectory parseArchive(SettingValues values) {
+        Path path = values.takeAbsolutePath("archive_directory");
+        return path == null ? null : new TimeoutDirectory(DiskDirectory.openShared(path), ARCHIVE_READ_TIMEOUT);
     }
 
     /** Parses the value of {@code server.unit_change_results}. */

@@ -85,17 +85,46 @@ public record Backup(DataDirectory directory, long position, Consumer<String> pr
     /**
      * Makes {@code target} an undamaged voter of the new cluster {@code clusterId}, in place of any interrupted restore.
      * The hard state is written last, so until then it counts as a damaged disk.
+     *
+     * @param archiveDirectory the new cluster's archive, which takes the closed history if {@code target} is short of space
      */
-    public void restoreReplica(DataDirectory target, int replicaId, List<Integer> voterIds, UUID clusterId) {
+    public void restoreReplica(
+            DataDirectory target,
+            int replicaId,
+            List<Integer> voterIds,
+            UUID clusterId,
+            @Nullable DataDirectory archiveDirectory) {
         target.listFiles("log").forEach(target::deleteFile);
         deleteFilesExcept(target, Set.of());
-        copyFiles(target, null);
         CheckpointMetadata metadata = readMetadata();
+        HardState hardState = new HardState(replicaId, voterIds, clusterId, metadata.term(), null, false);
+        Archive archive = archiveDirectory == null ? null : new Archive(archiveDirectory, () -> hardState);
+        // The other half is for the log and the index. A restore that fits does not depend on the archive.
+        if (archive != null
+                && listFiles().stream().mapToLong(SealedFileInfo::size).sum() > target.getFreeBytes() / 2
+                && archive.isReachable()) {
+            distributeFiles(target, archive);
+        } else {
+            copyFiles(target, null);
+        }
         Executor inline = Runnable::run;
         SegmentedLog log = SegmentedLog.open(
                 target, LogSettings.DEFAULT, new LogExecutors(inline, inline, inline, inline), IoPacer.UNPACED);
         log.reset(metadata.index(), metadata.term());
-        log.saveHardState(new HardState(replicaId, voterIds, clusterId, metadata.term(), null, false));
+        log.saveHardState(hardState);
+    }
+
+    /** Stores each file where a running replica keeps it. */
+    private void distributeFiles(DataDirectory target, Archive archive) {
+        ColdFileSet coldFiles = ColdFileSet.expectAllFiles(readHeader(), createVerifiedView(directory));
+        for (SealedFileInfo file : listFiles()) {
+            if (coldFiles.isColdFile(file.name()) && !coldFiles.servesOpenDates(file.name())) {
+                progressListener.accept("archiving " + file.name());
+                archive.storeFile(directory, file, IoPacer.UNPACED);
+            } else {
+                copyFile(file, target, null);
+            }
+        }
     }
 
     public CheckpointMetadata readMetadata() {
@@ -111,12 +140,8 @@ public record Backup(DataDirectory directory, long position, Consumer<String> pr
             DataDirectory target, @Nullable Archive archive, Consumer<CorruptFileException> coldFailureHandler) {
         Set<String> hotNames = Set.copyOf(readHeader().listHotNames());
         for (SealedFileInfo file : listFiles()) {
-            progressListener.accept("copying " + file.name());
-            try (DataFile input = archive == null || directory.hasFile(file.name())
-                            ? directory.openFile(file.name())
-                            : archive.openFile(file);
-                    SealedFileReceiver receiver = new SealedFileReceiver(target, file, IoPacer.UNPACED)) {
-                receiver.copyFrom(input);
+            try {
+                copyFile(file, target, archive);
             } catch (CorruptFileException e) {
                 if (hotNames.contains(file.name()) || !e.getFileName().equals(file.name())) {
                     throw e;
@@ -130,6 +155,16 @@ public record Backup(DataDirectory directory, long position, Consumer<String> pr
         copyFiles(target, archive, failure -> {
             throw failure;
         });
+    }
+
+    private void copyFile(SealedFileInfo file, DataDirectory target, @Nullable Archive archive) {
+        progressListener.accept("copying " + file.name());
+        try (DataFile input = archive == null || directory.hasFile(file.name())
+                        ? directory.openFile(file.name())
+                        : archive.openFile(file);
+                SealedFileReceiver receiver = new SealedFileReceiver(target, file, IoPacer.UNPACED)) {
+            receiver.copyFrom(input);
+        }
     }
 
     /** Returns a view that adds no checksum tables to the backup. */
