@@ -62,6 +62,12 @@ class LiveBookScenarioTest extends ThreeReplicaFixture implements LiveBook.Liste
             long position =
                     cluster.awaitResult(book.createCut("after-" + round, "")).getPosition();
             assertThat(duringFaults).isDone();
+            if (book.getVerifiedPosition() < position) {
+                // A book that is still behind downloads a cut. It must catch up, and then verify the next one.
+                cluster.runFor(Duration.ofSeconds(1));
+                position = cluster.awaitResult(book.createCut("caught-up-" + round, ""))
+                        .getPosition();
+            }
             assertThat(book.getVerifiedPosition()).isEqualTo(position);
         }
         assertThat(reloadPositions).isEmpty();
