@@ -9,9 +9,11 @@ same exemption, and a cancel with the status `Cancel Rejected` applied.
 The exemption is now per row (`AmendmentRows`): an amendment, or a fill that one in the file names by source, date and ID, and only for a status that says no
 more than that. Signs are compared among the new fills.
 
-A model tester of this fix applied a cancel with `Cancel Status=Rejected`, whose header counted as a flag, and a correction with `Status=Busted`. Both are refused now, as are the ExecType codes G and H under the opposite action. Numeric codes are not compared with the action.
+A model tester of this fix applied a cancel with `Cancel Status=Rejected`, whose header counted as a flag, and a correction with `Status=Busted`. Both are refused now, as are the ExecType codes G and H under the opposite action. So are the transaction types 1 and 2; my first attempt at those
+compared `getKeyword`, which drops digits. A fill that is marked `Cancelled` and that only a correction names still loads: that is how cancel-and-replace is exported, and the
+correction's contents are what the file means.
 
 The first tester's predecessor noted that an export of only purchases was refused, because its own columns might hold sides. An export's quantities are signed, so it loads again.
 
-Tests: fifteen rows of `BrokerFileTest`. The cost is one more pass over a file that has such a status, and memory for its amendments' IDs. A fill whose date is spelled
+Tests: nineteen rows of `BrokerFileTest`. The cost is one more pass over a file that has such a status, and memory for its amendments' IDs. A fill whose date is spelled
 differently in `original_trade_date` is refused, with the remedy `--ignore-column`.

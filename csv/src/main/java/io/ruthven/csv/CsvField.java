@@ -176,14 +176,32 @@ public final class CsvField implements InputField {
 
     @Override
     public String getIdText() {
+        String text = getNameText();
+        if (isMissingValueMarker(text)) {
+            throw createError(
+                    "this marks a missing value, and rows that share it would count as one; supply the ID, or pass --exact-ids if the ID is spelled that way");
+        }
+        return text;
+    }
+
+    /** Refuses what a database, a data frame or a spreadsheet writes instead of a value. */
+    public void refuseMissingValueMarker() {
+        if (!isEmpty() && isMissingValueMarker(getText())) {
+            throw createError(
+                    "this marks a missing value; supply the value, leave the cell empty, or pass --exact-ids if the value is spelled that way");
+        }
+    }
+
+    private boolean isMissingValueMarker(String text) {
+        return MISSING_VALUE_MARKERS.contains(text.toLowerCase(Locale.ROOT)) && !hasExactIds();
+    }
+
+    /** Does {@link #getIdText} for a name, which may be spelled like a missing value: NA and NAT are symbols. */
+    public String getNameText() {
         String text = getText();
         if (text.endsWith("\"") && (text.startsWith("\"") || text.startsWith("=\"")) && !hasExactIds()) {
             throw createError(
                     "the quotation marks would become part of this ID; remove the space or = before them, or pass --exact-ids if the ID is spelled that way");
-        }
-        if (MISSING_VALUE_MARKERS.contains(text.toLowerCase(Locale.ROOT)) && !hasExactIds()) {
-            throw createError(
-                    "this marks a missing value, and rows that share it would count as one; supply the ID, or pass --exact-ids if the ID is spelled that way");
         }
         if (CsvOutput.isEscapedFormula(text) && !hasExactIds()) {
             throw createError(

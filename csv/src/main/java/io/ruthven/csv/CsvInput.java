@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -171,6 +172,17 @@ public final class CsvInput implements AutoCloseable {
     /** Returns the header's names as the file spells them. */
     public List<String> getColumnNames() {
         return header.names();
+    }
+
+    /** Returns the quoted header of a column with one of {@code normalizedNames} that is not read and differs from {@code field}. */
+    public Optional<String> findDifferingColumn(CsvField field, Set<String> normalizedNames) {
+        return selection
+                .getIgnoredIndexes()
+                .filter(index ->
+                        normalizedNames.contains(header.normalizedNames().get(index))
+                                && !scanner.hasEqualValues(field.getIndex(), index, UnaryOperator.identity()))
+                .mapToObj(index -> CsvField.quoteValue(header.names().get(index)))
+                .findFirst();
     }
 
     /**

@@ -64,7 +64,11 @@ final class ReferenceDataCommands {
         /** Returns the property of {@code current} if {@code field} is absent or empty, unless {@code --value} states it. */
         final <V> V mergeField(
                 CsvField field, @Nullable T current, Function<T, V> property, Function<CsvField, V> parser) {
-            return current == null || isStated(field) ? parser.apply(field) : property.apply(current);
+            V value = current == null || isStated(field) ? parser.apply(field) : property.apply(current);
+            if (current != null && !value.equals(property.apply(current))) {
+                field.refuseMissingValueMarker();
+            }
+            return value;
         }
 
         /** Returns the keys of the {@code fields} that the current row states. */
@@ -116,7 +120,7 @@ final class ReferenceDataCommands {
                 Instrument current = currentDefinitions.get(instrumentId);
                 return new Instrument(
                         instrumentId,
-                        mergeField(symbol, current, Instrument::symbol, CsvField::getIdText),
+                        mergeField(symbol, current, Instrument::symbol, CsvField::getNameText),
                         mergeField(currency, current, Instrument::currency, Instruments::parseCurrency),
                         mergeField(multiplier, current, Instrument::multiplier, CsvField::getDecimal),
                         mergeField(
@@ -159,6 +163,7 @@ final class ReferenceDataCommands {
         }
 
         private static String parseCurrency(CsvField field) {
+            field.refuseMissingValueMarker();
             return field.isEmpty() ? Instrument.DEFAULT_CURRENCY : Currencies.parseCode(field);
         }
 
@@ -201,7 +206,7 @@ final class ReferenceDataCommands {
                 Account current = currentDefinitions.get(accountId);
                 Account account = new Account(
                         accountId,
-                        mergeField(name, current, Account::name, CsvField::getIdText),
+                        mergeField(name, current, Account::name, CsvField::getNameText),
                         mergeField(desk, current, Account::desk, desks::parseDesk));
                 accounts.addRow(account.id(), account);
                 return canUpdateFields ? new UpdateAccount(account, selectStated(fields)) : new PutAccount(account);

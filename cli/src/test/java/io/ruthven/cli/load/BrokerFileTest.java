@@ -93,6 +93,10 @@ class BrokerFileTest {
             fill_id,symbol,qty,price,action,original_fill_id,Cancel Status / a,ACME,5,1,new,, / b,ACME,-7,1,new,,N / x,ACME,5,1,cancel,a,Confirmed | | 1 -7 7
             fill_id,symbol,qty,price,action,original_fill_id,Status / a,ACME,-5,1,new,,Cancelled / x,ACME,-3,1,correct,a,Cancel/Replace | | 1 -3 3
             fill_id,symbol,qty,price,action,original_fill_id,ExecType / a,ACME,-5,1,new,,F / x,ACME,-3,1,correct,a,G / b,ACME,9,1,new,,F / y,ACME,9,1,cancel,b,H | | 1 -3 3
+            fill_id,symbol,qty,price,action,original_fill_id,Status / a,ACME,5,1,,,Cancelled / b,ACME,-7,1,,,Filled / x,ACME,5,1,cancel,a,Cancelled | | 1 -7 7
+            Exec ID,Trade ID,symbol,qty,price,action,Exec Ref ID,Orig Trade ID / 1,2,ACME,-5,1,new,, / 3,4,ACME,-3,1,correct,1,2 | | 1 -3 3
+            ExecID,TradeID,symbol,qty,price,action,OrigTradeID / 1,2,ACME,-5,1,new, / 3,4,ACME,-3,1,correct,2 | --column fill_id=TradeID | 1 -3 3
+            fill_id,symbol,qty,price,action,original_fill_id,ExecTransType / a,ACME,-5,1,new,,0 / x,ACME,-3,1,correct,a,2 / b,ACME,9,1,new,,0 / y,ACME,9,1,cancel,b,1 | | 1 -3 3
             """)
     void booksWhatTheFileMeans(String lines, String options, String expectedRows) {
         loadFills(lines, options).assertExitStatus(0);
@@ -179,6 +183,13 @@ class BrokerFileTest {
             fill_id,symbol,qty,price,action,original_fill_id,Status / a,ACME,-5,1,new,,Corrected / x,ACME,-3,1,correct,a,Busted | | --ignore-column 'Status'
             fill_id,symbol,qty,price,action,original_fill_id,ExecType / a,ACME,-5,1,new,,F / x,ACME,-3,1,correct,a,H | | --ignore-column 'ExecType'
             fill_id,symbol,qty,price,action,original_fill_id,ExecType / a,ACME,-5,1,new,,F / x,ACME,-5,1,cancel,a,G | | --ignore-column 'ExecType'
+            fill_id,symbol,qty,price,action,original_fill_id,ExecTransType / a,ACME,-5,1,new,,0 / x,ACME,-5,1,cancel,a,2 | | --ignore-column 'ExecTransType'
+            fill_id,symbol,qty,price,action,original_fill_id,ExecTransType / a,ACME,-5,1,new,,New / x,ACME,-5,1,cancel,a,Correct | | --ignore-column 'ExecTransType'
+            fill_id,symbol,qty,price,action,original_fill_id,ExecTransType / a,ACME,-5,1,new,,0 / x,ACME,-3,1,correct,a,1 | | --ignore-column 'ExecTransType'
+            fill_id,symbol,qty,price,action,original_fill_id,ExecType / a,ACME,-5,1,new,,Trade / x,ACME,-5,1,cancel,a,Trade Correct | | --ignore-column 'ExecType'
+            Exec ID,Trade ID,symbol,qty,price,action,Orig Trade ID / 1,2,ACME,-5,1,new, / 2,3,ACME,4,1,new, / 3,4,ACME,-3,1,correct,2 | | --ignore-column 'Trade ID'
+            fill_id,Exec ID,symbol,qty,price,action,Exec Ref ID / 1,2,ACME,-5,1,new, / 3,4,ACME,-3,1,correct,2 | | --ignore-column 'Exec ID'
+            Trade ID,symbol,qty,price,action,Exec Ref ID,Orig Trade ID / 1,ACME,-5,1,new,, / 3,ACME,-3,1,correct,2,1 | | --ignore-column 'Orig Trade ID'
             fill_id,symbol,qty,price / Undefined,ACME,1,1 | | marks a missing value
             """)
     void refusesWhatItCouldMisread(String lines, String options, String expectedMessage) {
@@ -347,6 +358,29 @@ class BrokerFileTest {
                                 .formatted(accountId))
                 .assertExitStatus(1);
         assertThat(readRows()).isEmpty();
+    }
+
+    @Test
+    void symbolMayBeSpelledLikeAMissingValue() {
+        String lines = "instrument_id,symbol,multiplier / 910,NA,1 / 911,NAT,1";
+        loadLines("instruments", lines).assertExitStatus(0);
+        loadLines("instruments", lines).assertExitStatus(0);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            instruments | instrument_id,symbol / 912,NULL
+            instruments | instrument_id,currency / 912,NaN
+            instruments | instrument_id,symbol,multiplier,currency / 913,M2,1,NULL
+            accounts | account_id,name / 912,None
+            accounts | account_id,desk / 912,#N/A
+            """)
+    void missingValueMarkerReplacesNoValue(String kind, String lines) {
+        loadLines("instruments", "instrument_id,symbol,multiplier,currency / 912,M1,1,EUR")
+                .assertExitStatus(0);
+        loadLines("accounts", "account_id,name,desk / 912,m1,Credit").assertExitStatus(0);
+
+        assertThat(loadLines(kind, lines).assertExitStatus(2).err()).contains("marks a missing value");
     }
 
     @Test

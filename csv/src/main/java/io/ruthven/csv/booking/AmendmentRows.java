@@ -14,11 +14,13 @@ final class AmendmentRows {
 
     private final CsvInput input;
     private final CsvField action;
+    private final StatusColumns statusColumns;
     private final List<CsvField> identityFields;
     private final List<CsvField> originalFields;
 
     AmendmentRows(CsvInput input) {
         this.input = input;
+        statusColumns = new StatusColumns(input);
         action = input.getField(FillParser.ACTION);
         identityFields = Stream.of(FillParser.SOURCE, Columns.TRADE_DATE, FillParser.FILL_ID)
                 .map(input::getField)
@@ -38,16 +40,20 @@ final class AmendmentRows {
         return (isAmendment(action.getRawText()) && !contradictsAction(field)) || isAmended();
     }
 
-    /** The ExecType of a trade's correction is G, and that of its cancel is H. */
+    /** A cancel has the ExecType H and the transaction type 1, and a correction has G and 2. */
     private boolean contradictsAction(CsvField field) {
-        return action.getKeyword().startsWith("correct")
-                ? CancelMarkers.isVoid(field) || field.getKeyword().equals("h")
-                : field.getKeyword().equals("g");
+        boolean isCorrection = action.getKeyword().startsWith("correct");
+        String oppositeCode =
+                statusColumns.isTransactionType(field) ? (isCorrection ? "1" : "2") : (isCorrection ? "H" : "G");
+        return field.getText().equalsIgnoreCase(oppositeCode)
+                || (isCorrection
+                        ? CancelMarkers.isVoid(field)
+                        : statusColumns.isFixField(field) && CancelMarkers.isReplacement(field));
     }
 
     /** Returns whether an amendment in the file names the row as its original. */
     private boolean isAmended() {
-        return !action.isEmpty()
+        return action.isPresent()
                 && input.collectKeys(originalFields, ORIGINAL_IDENTITY)
                         .contains(identityFields.stream()
                                 .map(CsvField::getRawText)

@@ -104,9 +104,11 @@ final class CancelMarkers {
 
     /** Returns whether the value says that its row has no effect, as "Busted" does and "Cancel/Replace" does not. */
     static boolean isVoid(CsvField field) {
-        List<String> words = field.getWords();
-        return words.stream().anyMatch(VOID_KEYWORDS::contains)
-                && words.stream().noneMatch(IS_REPLACEMENT);
+        return field.getWords().stream().anyMatch(VOID_KEYWORDS::contains) && !isReplacement(field);
+    }
+
+    static boolean isReplacement(CsvField field) {
+        return field.getWords().stream().anyMatch(IS_REPLACEMENT);
     }
 
     private boolean isNegatedKeyword(List<String> words) {

@@ -111,6 +111,7 @@ public final class ColumnChecks {
     public static void checkActions(CsvInput input) {
         CancelMarkers markers = CancelMarkers.ofFills(input);
         AmendmentRows amendments = new AmendmentRows(input);
+        OriginalIdCheck.checkOriginalIds(input);
         input.addIgnoredFieldCheck(field -> {
             if (markers.isMarked(field) && !(markers.isExplainedByAmendment(field) && amendments.explainsMark(field))) {
                 throw createRefusal(

@@ -55,6 +55,15 @@ final class StatusColumns {
         return !values.isEmpty() && hasUnknownWord(field, values, additionalValues);
     }
 
+    boolean isFixField(CsvField field) {
+        return EFFECTIVE_VALUES_BY_HEADER.containsValue(effectiveValuesByColumn.get(field.getIndex()));
+    }
+
+    /** Returns whether {@code field} is an ExecTransType or a TradeReportTransType. */
+    boolean isTransactionType(CsvField field) {
+        return effectiveValuesByColumn.get(field.getIndex()).equals(TRANSACTION_VALUES);
+    }
+
     /** Reads {@code field} as the status of a trade, whatever its header. */
     static boolean hasUnknownTradeStatus(CsvField field, Set<String> additionalValues) {
         return hasUnknownWord(field, TRADE_VALUES, additionalValues);
