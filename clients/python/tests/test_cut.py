@@ -2,6 +2,7 @@
 
 import csv
 import hashlib
+import os
 import random
 import struct
 import subprocess
@@ -96,6 +97,36 @@ def test_parquet_export_has_fixed_types_and_equals_table(
     exported = pq.read_table(export_file)
     assert [exported[column].type.scale for column in DECIMAL_COLUMNS] == [9, 18, 18, 18, 9]
     assert exported.to_pylist() == pl.read_parquet(export_file).to_dicts() == cuts[name].to_table().to_pylist()
+
+
+def test_files_are_private_unless_the_directory_is_shared(cuts: dict[str, Cut], tmp_path: Path) -> None:
+    previous_umask = os.umask(0o022)
+    try:
+        cuts["empty"].write_file(tmp_path / "private" / "a.cut")
+        tmp_path.chmod(0o2750)
+        cuts["empty"].write_file(tmp_path / "shared.cut")
+    finally:
+        os.umask(previous_umask)
+    modes = [(tmp_path / name).stat().st_mode & 0o777 for name in ("private", "private/a.cut", "shared.cut")]
+    assert modes == [0o700, 0o600, 0o640]
+
+
+def test_write_syncs_each_new_name(cuts: dict[str, Cut], tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    synced_inodes: list[int] = []
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced_inodes.append(os.fstat(descriptor).st_ino))
+    target = tmp_path / "new" / "a.cut"
+    cuts["empty"].write_file(target)
+    assert synced_inodes == [path.stat().st_ino for path in (tmp_path, target, target.parent)]
+
+
+def test_write_replaces_only_a_regular_file(cuts: dict[str, Cut], tmp_path: Path) -> None:
+    (tmp_path / "archived").write_text("previous")
+    (tmp_path / "link").symlink_to("archived")
+    os.mkfifo(tmp_path / "pipe")
+    for name in ("link", "pipe"):
+        with pytest.raises(FileExistsError, match="not a regular file"):
+            cuts["empty"].write_file(tmp_path / name)
+    assert (tmp_path / "link").read_text() == "previous"
 
 
 def test_standard_types_allow_arrow_arithmetic(cuts: dict[str, Cut]) -> None:

@@ -9,11 +9,12 @@ from hashlib import sha256
 from itertools import islice
 from pathlib import Path
 from typing import NamedTuple, Self, TypeVar
-from uuid import UUID, uuid4
+from uuid import UUID
 
 import pyarrow as pa
 
 from ruthven._columns import Accounts, Instruments, Marks
+from ruthven._files import write_file
 from ruthven._reader import Reader
 from ruthven._rows import decode_rows
 from ruthven._table import TableBuilder
@@ -72,18 +73,11 @@ class Cut:
             raise CorruptCutError(f"{path}: {error}") from None
 
     def write_file(self, path: str | os.PathLike[str]) -> None:
-        """Writes the canonical cut file, which appears complete or not at all."""
-        target = Path(path)
-        target.parent.mkdir(parents=True, exist_ok=True)
-        temporary = target.with_name(f".{uuid4()}.tmp")
-        try:
-            with temporary.open("xb") as file:
-                file.write(self._data)
-                file.flush()
-                os.fsync(file.fileno())
-            temporary.replace(target)
-        finally:
-            temporary.unlink(missing_ok=True)
+        """Writes the canonical cut file, which appears complete and durable or not at all.
+
+        Only its owner can read it, and also its group if the directory has the set-group-ID bit.
+        """
+        write_file(Path(path), self._data)
 
     def to_table(self) -> pa.Table:
         """Returns the rows in key order, with exact decimals. ``profit`` is null if an open position has no mark."""

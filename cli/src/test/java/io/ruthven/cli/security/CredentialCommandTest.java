@@ -88,6 +88,23 @@ class CredentialCommandTest {
                 .containsExactly("replica-1");
     }
 
+    @Test
+    void revocationReachesARegistryBehindASymbolicLink() throws IOException {
+        runCommand("init", "--directory", directory, "--addresses", "localhost:7000")
+                .assertExitStatus(0);
+        runCommand("credential", "issue", "risk-desk", "--role", "reader", "--config", getConfigFile())
+                .assertExitStatus(0);
+        Path link = directory.resolve("credentials/principals.conf");
+        Path registry = Files.move(link, directory.resolve("distributed.conf"));
+        Files.createSymbolicLink(link, registry);
+
+        runCommand("credential", "revoke", "risk-desk", "--config", getConfigFile())
+                .assertExitStatus(0);
+
+        assertThat(registry).content().contains("admin").doesNotContain("risk-desk");
+        assertThat(link).isSymbolicLink();
+    }
+
     private CommandResult registerReplica(String name, Path certificate) {
         return runCommand(
                 "credential",

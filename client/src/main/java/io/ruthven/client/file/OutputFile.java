@@ -71,6 +71,11 @@ public final class OutputFile implements Closeable {
 
     /** Creates the missing parent directories of {@code target} and an empty temporary file. */
     public OutputFile(Path target) throws IOException {
+        if (Files.isSymbolicLink(target)) {
+            // Replacing the link leaves its target stale, and following it may overwrite an archived file.
+            throw new FileSystemException(
+                    target.toString(), null, "the output is a symbolic link; name its target, or delete the link");
+        }
         if (Files.exists(target) && !Files.isRegularFile(target)) {
             throw new FileSystemException(target.toString(), null, "the output exists and is not a regular file");
         }

@@ -77,4 +77,14 @@ class OutputFileTest {
 
         assertThat(directory.toFile().list()).containsExactlyInAnyOrder("other", "target", liveName);
     }
+
+    @Test
+    void symbolicLinkIsNeitherReplacedNorFollowed() throws IOException {
+        Path archived = Files.writeString(directory.resolve("archived"), "previous");
+        Path link = Files.createSymbolicLink(directory.resolve("link"), archived);
+
+        assertThatThrownBy(() -> OutputFile.writeFile(link, output -> {})).hasMessageContaining("symbolic link");
+
+        assertThat(link).isSymbolicLink().hasContent("previous");
+    }
 }

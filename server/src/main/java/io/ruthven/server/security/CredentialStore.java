@@ -131,7 +131,7 @@ public final class CredentialStore implements Closeable {
     }
 
     static void writePrivateFile(Path target, String text) throws IOException {
-        try (OutputFile file = new OutputFile(target)) {
+        try (OutputFile file = new OutputFile(Files.exists(target) ? target.toRealPath() : target)) {
             Files.setPosixFilePermissions(file.getTemporaryPath(), PosixFilePermissions.fromString(PRIVATE_FILE_MODE));
             Files.writeString(file.getTemporaryPath(), text);
             file.commit();
