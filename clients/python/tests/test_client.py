@@ -121,6 +121,19 @@ def test_download_identifies_and_checks_the_history(cluster: LocalCluster) -> No
             next(client.stream_changes(cut.position))
 
 
+def test_history_token_does_not_override_the_configured_cluster(cluster: LocalCluster) -> None:
+    with Client(cluster.config_file) as creator:
+        cut = creator.create_cut()
+    config_file = cluster.directory / "pinned.properties"
+    config_file.write_text(f"{cluster.config_file.read_text()}cluster_id={str(cut.cluster_id).upper()}\n")
+    with Client(config_file, history_token=creator.history_token) as client:
+        assert client.is_cut_retained(cut)
+    config_file.write_text(f"{cluster.config_file.read_text()}cluster_id={uuid4()}\n")
+    with Client(config_file, history_token=creator.history_token) as client, pytest.raises(RequestError) as error:
+        client.is_cut_retained(cut)
+    assert error.value.code == "wrong_cluster"
+
+
 def test_takes_past_cuts(cluster: LocalCluster) -> None:
     with Client(cluster.config_file) as client:
         cut = client.create_cut()

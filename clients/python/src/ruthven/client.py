@@ -18,7 +18,7 @@ from ruthven._tasks import start_task
 from ruthven._transport import Response, Transport
 from ruthven.changes import ChangeBatch, parse_changes
 from ruthven.cut import Cut
-from ruthven.errors import CorruptCutError
+from ruthven.errors import CorruptCutError, RequestError
 
 
 class PositionRow(NamedTuple):
@@ -61,7 +61,7 @@ class Client:
         self._session = Transport(path, selection, timeout)
         self._bulk = Transport(path, selection, timeout)
         self._lock = RLock()
-        self._cluster_id = self._session.config.cluster_id
+        self._cluster_id = self._configured_cluster_id = self._session.config.cluster_id
         self._watermark = {"min_position": 0, "min_term": 0}
         if history_token is not None:
             self._extend_history(*_parse_history_token(history_token))
@@ -203,6 +203,10 @@ class Client:
         self._bulk.abandon_connection()
 
     def _format_url(self, path: str, parameters: dict[str, object]) -> str:
+        configured_id = self._configured_cluster_id
+        if configured_id is not None and configured_id.lower() != str(self._cluster_id).lower():
+            message = f"history_token belongs to cluster {self._cluster_id}, but cluster_id is set to {configured_id}"
+            raise RequestError("wrong_cluster", message)
         values = {"cluster_id": self._cluster_id, **self._watermark, **parameters}
         return f"{path}?{urlencode({name: value for name, value in values.items() if value is not None})}"
 

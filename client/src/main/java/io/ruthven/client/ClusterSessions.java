@@ -6,6 +6,7 @@ import io.ruthven.client.transport.HistoryTracker;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.protocol.handshake.Purpose;
 import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.Watermark;
@@ -64,8 +65,8 @@ final class ClusterSessions {
     static HistoryTracker createHistory(ClusterConfig config, ClientSettings settings) {
         HistoryToken token = settings.historyToken();
         return token == null
-                ? new HistoryTracker(config.getClusterId(), Watermark.NONE)
-                : new HistoryTracker(token.clusterId(), token.toWatermark());
+                ? new HistoryTracker(config.getClusterId(), null, Watermark.NONE)
+                : new HistoryTracker(config.getClusterId(), token.clusterId(), token.toWatermark());
     }
 
     List<ReplicaSession> getSessions() {
@@ -132,6 +133,10 @@ final class ClusterSessions {
         ReplicaSession session = findSession(replicaId);
         if (isClosed) {
             return CompletableFuture.failedFuture(new IllegalStateException("the client is closed"));
+        }
+        Failure conflict = history.getConfigurationConflict();
+        if (conflict != null) {
+            return CompletableFuture.failedFuture(new RequestFailedException(conflict.code(), conflict.message()));
         }
         if (session == null) {
             RequestConnection connection = connectSession(replicaId, new RequestConnection.Observer() {});

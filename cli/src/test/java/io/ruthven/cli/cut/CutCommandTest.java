@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -182,6 +183,23 @@ class CutCommandTest {
     void downloadThatNeverGetsAnIntactChunkLeavesNoFile() throws IOException {
         assertFailure(downloadThroughProxy(frame -> List.of(alterLastByte(frame))), "does not match its checksum");
         assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void historyTokenDoesNotOverrideTheConfiguredCluster() throws IOException {
+        Path historyFile = directory.resolve("configured.history");
+        cluster.runJson("cut", "list", "--history-file", historyFile);
+        Path config = cluster.getCluster().getConfigFile();
+        UUID otherId = new UUID(1, 1);
+        Path otherConfig = Files.writeString(
+                config.resolveSibling("other.properties"),
+                Files.readString(config).replaceAll("(?m)^cluster_id=.*", "") + "cluster_id=" + otherId + "\n");
+
+        CommandResult result =
+                CommandResult.runCommand("cut", "list", "--history-file", historyFile, "--config", otherConfig);
+
+        assertThat(result.exitStatus()).isNotZero();
+        assertThat(result.err()).contains("not " + otherId);
     }
 
     private CommandResult downloadThroughProxy(Function<byte[], List<byte[]>> fault) throws IOException {

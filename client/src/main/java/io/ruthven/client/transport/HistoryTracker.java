@@ -14,12 +14,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The history that one client has seen on any of its connections: a cluster ID and a watermark. Thread-safe. */
 public final class HistoryTracker {
+    private final @Nullable Failure configurationConflict;
     private volatile @Nullable UUID clusterId;
     private long position;
     private long term;
 
-    public HistoryTracker(@Nullable UUID clusterId, Watermark watermark) {
-        this.clusterId = clusterId;
+    /** {@code tokenClusterId} and {@code watermark} come from a history token. */
+    public HistoryTracker(@Nullable UUID configuredClusterId, @Nullable UUID tokenClusterId, Watermark watermark) {
+        clusterId = tokenClusterId == null ? configuredClusterId : tokenClusterId;
+        configurationConflict = configuredClusterId == null || configuredClusterId.equals(clusterId)
+                ? null
+                : new Failure(
+                        ErrorCode.HISTORY_CONFLICT,
+                        "the history token belongs to cluster " + tokenClusterId + ", not " + configuredClusterId
+                                + ", which is the configured cluster_id");
         position = watermark.position();
         term = watermark.term();
     }
@@ -40,11 +48,16 @@ public final class HistoryTracker {
         }
     }
 
-    /** Pins the first cluster ID. Returns null if {@code observed} is the pinned one. */
+    /** Returns a failure if no cluster can match both the history token and the configuration. */
+    public @Nullable Failure getConfigurationConflict() {
+        return configurationConflict;
+    }
+
+    /** Pins the first cluster ID. Returns null if {@code observed} is the pinned one, and the configured one. */
     public synchronized @Nullable Failure checkClusterId(UUID observed) {
         clusterId = Objects.requireNonNullElse(clusterId, observed);
         return observed.equals(clusterId)
-                ? null
+                ? configurationConflict
                 : new Failure(
                         ErrorCode.HISTORY_CONFLICT,
                         "the replica belongs to cluster " + observed + ", not " + clusterId);
