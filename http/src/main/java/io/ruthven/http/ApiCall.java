@@ -14,6 +14,7 @@ import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.server.process.ReplicaProcess;
 import io.ruthven.server.security.Principal;
 import io.ruthven.server.session.AccessRules;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
@@ -37,6 +38,7 @@ final class ApiCall implements AutoCloseable {
     private static final long MEMORY_PER_BODY_BYTE = 8;
 
     private static final long MEMORY_PER_ANSWER_BYTE = 24;
+    private static final int STREAM_BUFFER_BYTES = 64 << 10;
     private static final int TEMPORARY_REDIRECT = 307;
     private static final String CLUSTER_ID = "cluster_id";
 
@@ -184,6 +186,13 @@ final class ApiCall implements AutoCloseable {
 
     void sendJson(Object body) throws IOException {
         sendBytes(JSON, Json.formatValue(body));
+    }
+
+    /** Formats {@code body} twice, first for its length, so that its text is never in memory as a whole. */
+    void streamJson(Object body) throws IOException {
+        OutputStream output = new BufferedOutputStream(startResponse(JSON, Json.countBytes(body)), STREAM_BUFFER_BYTES);
+        Json.writeValue(output, body);
+        output.close();
     }
 
     void sendBytes(String mediaType, byte[] body) throws IOException {

@@ -1,10 +1,13 @@
 package io.ruthven.http;
 
+import java.io.IOException;
+import java.io.OutputStream;
 import java.util.List;
 import java.util.UUID;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
@@ -37,6 +40,36 @@ final class Json {
 
     static byte[] formatValue(Object value) {
         return MAPPER.writeValueAsBytes(value);
+    }
+
+    /** Leaves {@code output} open. */
+    static void writeValue(OutputStream output, Object value) throws IOException {
+        try {
+            MAPPER.writer().without(StreamWriteFeature.AUTO_CLOSE_TARGET).writeValue(output, value);
+        } catch (JacksonException e) {
+            if (e.getCause() instanceof IOException cause) {
+                throw cause;
+            }
+            throw e;
+        }
+    }
+
+    static long countBytes(Object value) throws IOException {
+        var counter = new OutputStream() {
+            long byteCount;
+
+            @Override
+            public void write(int byteValue) {
+                byteCount++;
+            }
+
+            @Override
+            public void write(byte[] bytes, int offset, int length) {
+                byteCount += length;
+            }
+        };
+        writeValue(counter, value);
+        return counter.byteCount;
     }
 
     static JsonNode parseTree(byte[] body) {

@@ -80,7 +80,13 @@ final class ReadEndpoints {
                         .map(RowBody::new)
                         .toList();
         Watermark watermark = answer.watermark();
-        call.sendJson(new PositionsBody(call.getClusterId(), watermark.position(), watermark.term(), rows));
+        PositionsBody body = new PositionsBody(call.getClusterId(), watermark.position(), watermark.term(), rows);
+        if (accountId == 0) {
+            // Each row repeats its names, so the text can be many times the memory that the queries reserved.
+            call.streamJson(body);
+        } else {
+            call.sendJson(body);
+        }
     }
 
     private static Iterable<NamedRowBody> describeNamedRows(ApiCall call, List<PositionRow> rows) {

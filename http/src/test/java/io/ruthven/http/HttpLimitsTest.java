@@ -3,13 +3,23 @@ package io.ruthven.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Instrument;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.math.BigDecimal;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -101,6 +111,40 @@ class HttpLimitsTest {
                 sendText(formatGet("/health") + formatGet("/missing") + formatGet("/ready") + "GET / HTTP/1.0\r\n\r\n");
         assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
                 .containsSubsequence("HTTP/1.1 200", "HTTP/1.1 404", "HTTP/1.1 200", "HTTP/1.1 401");
+    }
+
+    @Test
+    void deskReadDoesNotHoldItsTextInMemory() throws Exception {
+        String prefix = "\"".repeat(250);
+        cluster.loadReferenceData(
+                IntStream.rangeClosed(1, 200)
+                        .mapToObj(id -> new Account(id, prefix + id, "desk"))
+                        .toList(),
+                IntStream.rangeClosed(1, 200)
+                        .mapToObj(id -> new Instrument(id, prefix + id, BigDecimal.ONE))
+                        .toList());
+        for (int index = 0; index < 40_000; index++) {
+            FillId id = new FillId(LocalDate.of(2027, 1, 8), 1, "F" + index);
+            var unused = cluster.getClient()
+                    .submit(Fill.of(id, index / 200 + 1, index % 200 + 1, BigDecimal.ONE, BigDecimal.ONE));
+        }
+        cluster.getClient().flush();
+        long previousBytes = countAllocatedBytes();
+
+        Curl.Reply reply = new Curl(cluster, "admin").sendRequest(1, "/v1/positions?desk=desk");
+
+        // A buffered text is allocated twice: in segments, and joined.
+        assertThat(countAllocatedBytes() - previousBytes)
+                .isBetween(1L, 2L * reply.body().length());
+        assertThat(reply.getJson().get("rows").size()).isEqualTo(40_000);
+    }
+
+    private static long countAllocatedBytes() {
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        return Arrays.stream(threads.dumpAllThreads(false, false))
+                .filter(thread -> thread.getThreadName().startsWith("http"))
+                .mapToLong(thread -> threads.getThreadAllocatedBytes(thread.getThreadId()))
+                .sum();
     }
 
     private String formatGet(String path) {

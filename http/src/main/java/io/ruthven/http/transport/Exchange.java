@@ -146,8 +146,14 @@ public final class Exchange {
             @Override
             public void write(byte[] bytes, int offset, int length) throws IOException {
                 for (int written = 0; written < length; written += MAX_WRITE_BYTES) {
-                    awaitResult(channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(
-                            bytes, offset + written, Math.min(MAX_WRITE_BYTES, length - written)))));
+                    try {
+                        awaitResult(channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(
+                                bytes, offset + written, Math.min(MAX_WRITE_BYTES, length - written)))));
+                    } catch (IOException e) {
+                        // A write that timed out is still queued, and a buffered stream would repeat it.
+                        channel.close();
+                        throw e;
+                    }
                 }
             }
 
