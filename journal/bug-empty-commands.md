@@ -13,4 +13,10 @@ count. This is a new protocol limit, which no frame of bookings can reach.
 connection may have one frame, so a higher charge against its window would not bound their sum. `PreparationBudget` now limits the
 prepared commands of a session loop to 1/32 of the heap. Further frames wait unparsed, except one batch per connection. A frame that has
 started always finishes, because a copy may wait for its fills. `PreparationBudgetTest` covers the queue; the heap itself was checked with
-the tester's script. A frame of commands that each end a batch, such as cut requests, still takes more than its reservation; not run.
+the tester's script.
+
+**Commands that each end a batch** took about 3,000 bytes and reserved 100. A reader's 32 frames of 32,768 cut requests left a real replica with a heap of 1 GiB
+unable to answer a fill for 30 s, when the script gave up. The reservation now counts a batch for each cut, checkpoint, marks commit, corporate action and reversal. The first
+version used the one budget, in which a large file of expiries would have held back the gateways' frames for seconds, so these frames have a budget of their own.
+`SubmissionPipelineTest` fails without the count. The cost is one more pass over a frame that has commands other than fills. Each session loop can still exceed
+that budget by one frame, which is at most 100 MB.

@@ -1,11 +1,13 @@
 package io.ruthven.server.sequencer;
 
+import io.ruthven.state.prepare.PreparedBatch;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
 /** Bounds the prepared commands of one session loop. Each takes about 100 bytes, however short it is in its frame. */
 final class PreparationBudget {
     private static final int BYTES_PER_COMMAND = 100;
+    private static final int BYTES_PER_BATCH = 3000;
     private static final int HEAP_DIVISOR = 32;
     private static final long MIN_COMMAND_COUNT = 1 << 18;
 
@@ -15,6 +17,13 @@ final class PreparationBudget {
 
     PreparationBudget(long maxHeapBytes) {
         maxCommandCount = Math.max(MIN_COMMAND_COUNT, maxHeapBytes / HEAP_DIVISOR / BYTES_PER_COMMAND);
+    }
+
+    /** Returns the reservation for one submission, in which each boundary command may add a batch. */
+    static int countReservedCommands(int commandCount, int boundaryCommandCount) {
+        return Math.max(
+                commandCount + boundaryCommandCount * (BYTES_PER_BATCH / BYTES_PER_COMMAND),
+                PreparedBatch.MAX_COMMAND_COUNT);
     }
 
     boolean isExhausted() {

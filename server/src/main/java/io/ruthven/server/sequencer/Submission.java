@@ -42,6 +42,9 @@ final class Submission {
     /** Includes the copies. */
     int commandCount;
 
+    /** See {@link SubmittedBatch#countBoundaryCommands}. */
+    int boundaryCommandCount;
+
     /** The number of commands, without the copies, in {@link #batches}. */
     int preparedCount;
 

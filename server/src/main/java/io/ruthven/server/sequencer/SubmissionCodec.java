@@ -30,6 +30,11 @@ public final class SubmissionCodec {
     final Executor toSequencer;
     final CopyFilter copyFilter;
     final PreparationBudget budget = new PreparationBudget(Runtime.getRuntime().maxMemory());
+
+    /** For submissions with boundary commands, which take so long to decide that fills must not wait for their memory. */
+    final PreparationBudget boundaryBudget =
+            new PreparationBudget(Runtime.getRuntime().maxMemory());
+
     final LookupMonitor lookups = new LookupMonitor();
     int replayLookupCount;
 
@@ -86,7 +91,12 @@ public final class SubmissionCodec {
         if (submission.copies.getCount() > 0) {
             submission.unfilteredCommands.writeRaw(frame.getArray(), frame.getOffset() - byteCount, byteCount);
         }
-        submission.unpreparedCommands.wrap(submission.commands.getArray(), 0, submission.commands.getLength());
+        ByteWriter commands = submission.commands;
+        submission.boundaryCommandCount = submission.copies.hasOnlyFills()
+                ? 0
+                : SubmittedBatch.countBoundaryCommands(
+                        submission.unpreparedCommands.wrap(commands.getArray(), 0, commands.getLength()));
+        submission.unpreparedCommands.wrap(commands.getArray(), 0, commands.getLength());
         return submission;
     }
 

@@ -89,9 +89,10 @@ public final class SubmissionPipeline {
     void sendResponse(Submission submission) {
         mixedSubmissionCount -= submission.copies.hasOnlyFills() ? 0 : 1;
         int commandCount = countReservedCommands(submission);
+        PreparationBudget budget = selectBudget(submission);
         responder.accept(codec.encodeResponse(submission, protocolVersion), submission.cost);
         reservedCommandCount -= commandCount;
-        codec.budget.releaseCommands(commandCount);
+        budget.releaseCommands(commandCount);
     }
 
     /** Derives an ID that no other principal can state. A learner may name any principal, so its clients get other IDs. */
@@ -131,10 +132,11 @@ public final class SubmissionPipeline {
     /** A connection may always have one batch, so that the backlogs of others do not delay it. */
     private boolean tryReserveBudget(Submission submission) {
         int commandCount = countReservedCommands(submission);
-        if (codec.budget.isExhausted() && reservedCommandCount + commandCount > PreparedBatch.MAX_COMMAND_COUNT) {
+        PreparationBudget budget = selectBudget(submission);
+        if (budget.isExhausted() && reservedCommandCount + commandCount > PreparedBatch.MAX_COMMAND_COUNT) {
             if (!isAwaitingBudget) {
                 isAwaitingBudget = true;
-                codec.budget.addWaiter(() -> {
+                budget.addWaiter(() -> {
                     isAwaitingBudget = false;
                     advanceSubmissions();
                 });
@@ -142,13 +144,16 @@ public final class SubmissionPipeline {
             return false;
         }
         reservedCommandCount += commandCount;
-        codec.budget.reserveCommands(commandCount);
+        budget.reserveCommands(commandCount);
         return true;
     }
 
-    /** A batch has the arrays for its whole capacity. */
+    private PreparationBudget selectBudget(Submission submission) {
+        return submission.boundaryCommandCount == 0 ? codec.budget : codec.boundaryBudget;
+    }
+
     private static int countReservedCommands(Submission submission) {
-        return Math.max(submission.commandCount, PreparedBatch.MAX_COMMAND_COUNT);
+        return PreparationBudget.countReservedCommands(submission.commandCount, submission.boundaryCommandCount);
     }
 
     private boolean canStartLookup() {

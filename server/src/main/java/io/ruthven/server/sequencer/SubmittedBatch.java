@@ -32,6 +32,8 @@ import io.ruthven.state.history.PreloadedRecords;
 import io.ruthven.state.prepare.BatchParser;
 import io.ruthven.state.prepare.FillResolver;
 import io.ruthven.state.prepare.PreparedBatch;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -43,6 +45,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class SubmittedBatch {
     private static final Result FORBIDDEN = Result.ofRejected(Reason.FORBIDDEN);
+    private static final BitSet BOUNDARY_TYPE_CODES = Arrays.stream(CommandType.values())
+            .filter(type -> type.mayChangeManyRows() || type.takesCheckpoint() || isCut(type) || mayUnloadMarks(type))
+            .mapToInt(CommandType::getCode)
+            .collect(BitSet::new, BitSet::set, BitSet::or);
 
     final PreparedBatch commands = new PreparedBatch();
 
@@ -80,6 +86,17 @@ final class SubmittedBatch {
     SubmittedBatch(Executor sessionLoop) {
         Runnable completion = () -> getSubmission().getPipeline().completeLookup(this);
         onLookupDone = () -> sessionLoop.execute(completion);
+    }
+
+    /** Returns how many of {@code commands} may make {@link #parseCommands} end a batch that is not full. */
+    static int countBoundaryCommands(ByteReader commands) {
+        int count = 0;
+        while (commands.hasRemaining()) {
+            int length = commands.readVarInt(commands.getRemaining());
+            int typeOffset = commands.skip(length);
+            count += length > 0 && BOUNDARY_TYPE_CODES.get(Byte.toUnsignedInt(commands.getArray()[typeOffset])) ? 1 : 0;
+        }
+        return count;
     }
 
     /** Makes this empty batch the next one of {@code owner}. */
@@ -183,10 +200,8 @@ final class SubmittedBatch {
         addsData |= type.addsData();
         hasOnlyTrades &= type.getCategory() == CommandType.Category.TRADE;
         hasPastCut |= type == CommandType.CREATE_PAST_CUT;
-        hasCut |= type == CommandType.CREATE_CUT || hasPastCut;
-        mayUnloadMarks |= type == CommandType.COMMIT_MARKS
-                || type == CommandType.COMMIT_DATED_MARKS
-                || type == CommandType.CLOSE_DATES;
+        hasCut |= isCut(type);
+        mayUnloadMarks |= mayUnloadMarks(type);
         needsPrincipal |= type != CommandType.FILL;
         startsEntry |= type.mayChangeManyRows();
         hasAction |= type.mayChangeManyRows() && type != CommandType.REVERSAL;
@@ -211,6 +226,16 @@ final class SubmittedBatch {
 
     boolean mayUnloadMarks() {
         return mayUnloadMarks;
+    }
+
+    private static boolean mayUnloadMarks(CommandType type) {
+        return type == CommandType.COMMIT_MARKS
+                || type == CommandType.COMMIT_DATED_MARKS
+                || type == CommandType.CLOSE_DATES;
+    }
+
+    private static boolean isCut(CommandType type) {
+        return type == CommandType.CREATE_CUT || type == CommandType.CREATE_PAST_CUT;
     }
 
     boolean hasPastCut() {
