@@ -19,6 +19,7 @@ final class CachedCut {
     boolean renderStarted;
     boolean isRebuilt;
     long renderEndMicros;
+    long renderEndNs;
     private long commandMicros;
     private long renderStartMicros;
 

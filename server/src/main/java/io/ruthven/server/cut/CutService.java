@@ -36,6 +36,7 @@ import org.slf4j.LoggerFactory;
 public final class CutService {
     private static final Logger LOG = LoggerFactory.getLogger(CutService.class);
     private static final long SWEEP_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long CONFIRMATION_TIMEOUT_NS = TimeUnit.MINUTES.toNanos(1);
 
     private final int replicaId;
     private final CutSettings settings;
@@ -257,6 +258,7 @@ public final class CutService {
             startDeferredRenders();
         }
         cut.renderEndMicros = clock.getEpochMicros();
+        cut.renderEndNs = clock.getMonotonicNs();
         reportChecksum(cut, manifest);
         checkConfirmation(cut);
     }
@@ -296,12 +298,26 @@ public final class CutService {
                 reportChecksum(cut, cut.localManifest);
             }
             checkConfirmation(cut);
+            evictIfBlocking(cut);
         }
         startDeferredRenders();
         if (cache.listCutsInProgress().isEmpty()) {
             warmUp.startNextRender();
         }
         sequencer.schedule(SWEEP_INTERVAL_NS, this::sweepUnconfirmedCuts);
+    }
+
+    /** The other replicas may be unable to rebuild {@code cut}, although they render the later cuts that wait for its memory. */
+    private void evictIfBlocking(CachedCut cut) {
+        if (!deferredRenders.isEmpty()
+                && !cut.isRebuilt
+                && cut.localManifest != null
+                && clock.getMonotonicNs() - cut.renderEndNs >= CONFIRMATION_TIMEOUT_NS) {
+            cache.removeCut(
+                    cut,
+                    new RequestFailedException(
+                            ErrorCode.UNAVAILABLE, "no second replica has confirmed cut " + cut.position));
+        }
     }
 
     /** Continues on the sequencer, outside the future, so that an exception in {@code action} is not swallowed. */

@@ -14,6 +14,7 @@ import io.ruthven.protocol.wire.Request.GetCutPart;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Responder;
 import io.ruthven.protocol.wire.Response;
+import io.ruthven.runtime.Clock;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
 import io.ruthven.runtime.nio.NioPlatform;
@@ -33,8 +34,10 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -50,7 +53,9 @@ class CutServiceTest {
     private final BlockingQueue<ChecksumReport> repeatedReports = new LinkedBlockingQueue<>();
     private final Set<Long> reportedPositions = ConcurrentHashMap.newKeySet();
     private final List<Long> rebuiltPositions = new CopyOnWriteArrayList<>();
-    private final CutService service = new CutService(1, CutSettings.createSmall(), platform, sequencer, new Host());
+    private final ManualClockPlatform clock = new ManualClockPlatform();
+    private final CutService service = new CutService(1, CutSettings.createSmall(), clock, sequencer, new Host());
+    private volatile int rowCount = 10_000;
     private volatile CompletableFuture<Boolean> applyBarrier = CompletableFuture.completedFuture(true);
 
     @AfterEach
@@ -177,6 +182,23 @@ class CutServiceTest {
         assertThat(repeatedReports.poll(20, TimeUnit.SECONDS)).isEqualTo(first);
     }
 
+    @Test
+    void cutThatNoOtherReplicaConfirmsGivesItsMemoryToTheNext() throws InterruptedException {
+        rowCount = 300_000;
+        applyCut(1);
+        applyCut(2);
+        assertThat(reports.take().position()).isEqualTo(1);
+        repeatedReports.take();
+        repeatedReports.take();
+        assertThat(reports).isEmpty();
+
+        clock.nowNs = TimeUnit.MINUTES.toNanos(1);
+
+        assertThat(reports.poll(20, TimeUnit.SECONDS))
+                .extracting(ChecksumReport::position)
+                .isEqualTo(2L);
+    }
+
     private void applyCut(long position) {
         CutInfo info = new CutInfo(position, new UUID(1, 2), "request", 0, 1, "", null, 0, "");
         runOnSequencer(() -> {
@@ -214,12 +236,52 @@ class CutServiceTest {
     }
 
     /** The chunk is large enough to be pooled, and differs from cut to cut. */
-    private static CutSource createSource(CutInfo info) {
+    private CutSource createSource(CutInfo info) {
         PositionStore store = new PositionStore(PositionSettings.createSmall(2), Runnable::run);
-        for (int instrumentId = 1; instrumentId <= 10_000; instrumentId++) {
+        for (int instrumentId = 1; instrumentId <= rowCount; instrumentId++) {
             store.addDelta(1, instrumentId, 1, info.position(), 0, instrumentId);
         }
         return new CutSource(info, 0, List.of(), List.of(), List.of(), null, store.takeSnapshot());
+    }
+
+    private final class ManualClockPlatform implements Platform, Clock {
+        volatile long nowNs;
+
+        @Override
+        public Clock getClock() {
+            return this;
+        }
+
+        @Override
+        public long getMonotonicNs() {
+            return nowNs;
+        }
+
+        @Override
+        public long getEpochMicros() {
+            return nowNs / 1000;
+        }
+
+        @Override
+        public void sleepNs(long durationNs) {}
+
+        @Override
+        public RandomGenerator getRandom() {
+            return platform.getRandom();
+        }
+
+        @Override
+        public EventLoop startEventLoop(String name, long spinNs) {
+            return platform.startEventLoop(name, spinNs);
+        }
+
+        @Override
+        public Executor startWorkerPool(String name, int threadCount) {
+            return platform.startWorkerPool(name, threadCount);
+        }
+
+        @Override
+        public void close() {}
     }
 
     private static final class Reply implements Responder {
