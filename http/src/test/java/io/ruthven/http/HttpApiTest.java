@@ -174,6 +174,18 @@ class HttpApiTest {
                 .containsExactly("conflict", "conflict");
     }
 
+    /** A fill whose name was resolved just before a rename is logged after it, with the previous ID. */
+    @Test
+    void retryOfAFillThatRacedARenameIsNoConflict() throws Exception {
+        cluster.loadReferenceData(List.of(new Account(66, "raced", "")), List.of());
+        cluster.loadReferenceData(
+                List.of(new Account(66, "raced-before", ""), new Account(67, "raced", "")), List.of());
+        assertThat(postFills(1, "/v1/fills", formatBody(formatFill("raced", 66, "")), "status"))
+                .containsExactly("applied");
+
+        assertThat(postNamedFill("raced")).singleElement().isIn("duplicate", "unknown");
+    }
+
     /** The log does not keep the name under which a fill was sent. */
     @Test
     @Tag("known-issue")

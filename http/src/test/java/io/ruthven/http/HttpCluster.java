@@ -44,7 +44,14 @@ final class HttpCluster implements AutoCloseable {
                 directory,
                 findFreeAddresses(replicaCount),
                 tls,
-                Map.of("pretouch_mb", "0", "disk_reserve_mb", Integer.toString(diskReserveMb)));
+                // Curl does not retry, so a stall of this JVM must not start an election.
+                Map.of(
+                        "pretouch_mb",
+                        "0",
+                        "election_timeout_ms",
+                        "2000",
+                        "disk_reserve_mb",
+                        Integer.toString(diskReserveMb)));
         for (int id = 1; id <= replicaCount; id++) {
             ReplicaMetrics metrics = new ReplicaMetrics();
             Path dataDirectory = directory.resolve("replica-" + id);

@@ -235,9 +235,18 @@ class BackupRestoreTest {
 
         Path fills = Files.writeString(
                 directory.resolve("fills.csv"), HEADER + FILLS_BEFORE_CUT + FILL_AFTER_CUT + FILL_AFTER_BACKUP);
-        JsonNode replay = runJson("load", "fills", fills, "--config", config, "--json");
-        assertThat(replay.get("duplicate").asInt()).isEqualTo(expectedFillCount);
-        assertThat(replay.get("applied").asInt()).isEqualTo(4 - expectedFillCount);
+        long restoredPosition = runJson("positions", "--account", 1, "--config", config, "--json")
+                .get("position")
+                .asLong();
+        Path results = directory.resolve("results.csv");
+        runJson("load", "fills", fills, "--results", results, "--config", config, "--json");
+        // The position tells the restored fills from the new ones, which the client's own retry can make duplicates
+        // too.
+        assertThat(Files.readAllLines(results).stream().skip(1).map(line -> line.split(",", -1)))
+                .hasSize(4)
+                .filteredOn(fields -> Long.parseLong(fields[2]) <= restoredPosition)
+                .hasSize(expectedFillCount)
+                .allMatch(fields -> fields[1].equals("duplicate"));
         assertThat(runJson("positions", "--account", 1, "--config", config, "--json")
                         .at("/rows/0/quantity")
                         .asString())

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** One real day of option trades on B3. */
 class ExchangeDayTest {
@@ -25,7 +26,9 @@ class ExchangeDayTest {
         try (ClusterFixture cluster = ClusterFixture.start(directory)) {
             cluster.loadReferenceData(data);
             Path fills = data.resolve("fills.csv");
-            assertThat(cluster.runJson("load", "fills", fills).get("applied").asInt())
+            // After an election the client resends, and the fills that had applied are duplicates.
+            JsonNode counts = cluster.runJson("load", "fills", fills);
+            assertThat(counts.get("applied").asInt() + counts.get("duplicate").asInt())
                     .isEqualTo(FILL_COUNT);
             assertThat(cluster.runJson("load", "fills", fills, "--connections", 3)
                             .get("duplicate")
