@@ -8,6 +8,7 @@ import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
@@ -43,8 +44,11 @@ public interface Cluster {
     /** Returns the booking with this identity, or nothing if no open trade date has it or the cluster may not say. */
     CompletableFuture<Optional<Command>> findBooking(FillId id);
 
-    /** Returns whether an open trade date has bookings of {@code source}, which must be one of the credential's. */
-    boolean hasOpenTradeDate(int source);
+    /**
+     * Returns an entry for each open trade date with bookings of {@code source}, which must be one of the credential's.
+     * Replicas of release 0.1.0 return none.
+     */
+    List<SourceStatistics> fetchStatistics(int source);
 
     /** Returns a token that covers every result so far, or null before the first contact. */
     @Nullable
@@ -96,9 +100,14 @@ public interface Cluster {
             }
 
             @Override
-            public boolean hasOpenTradeDate(int source) {
-                return Futures.awaitResult(client.listSources()).value().stream()
-                        .anyMatch(statistics -> statistics.source() == source);
+            public List<SourceStatistics> fetchStatistics(int source) {
+                return Futures.awaitResult(client.listSources()
+                                .handle((answer, failure) -> hasFailedWith(failure, ErrorCode.MALFORMED_REQUEST)
+                                        ? List.<SourceStatistics>of()
+                                        : answer.value()))
+                        .stream()
+                        .filter(statistics -> statistics.source() == source)
+                        .toList();
             }
 
             @Override

@@ -174,7 +174,7 @@ public final class GatewayStore {
     void removeResolvedAmendments(ReportBooker booker, Cluster cluster) {
         pending.replaceReports(reports -> {
             List<StoredReport> remaining = reports.stream()
-                    .filter(report -> !booker.tryResolveAmendment(report.message()))
+                    .flatMap(report -> booker.resolveAmendment(report).stream())
                     .toList();
             if (remaining.size() < reports.size()) {
                 writeReplayHistory(cluster.getHistoryToken());

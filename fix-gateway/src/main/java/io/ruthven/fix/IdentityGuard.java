@@ -34,7 +34,9 @@ final class IdentityGuard {
         // A credential sees only the open dates of its own sources.
         boolean hasSameSource = Integer.toString(settings.source).equals(recorded.get(SOURCE));
         recorded.forEach((key, value) -> {
-            if (!value.equals(values.get(key)) && (!hasSameSource || cluster.hasOpenTradeDate(settings.source))) {
+            if (!value.equals(values.get(key))
+                    && (!hasSameSource
+                            || !cluster.fetchStatistics(settings.source).isEmpty())) {
                 throw settings.createError(key + "=" + values.getOrDefault(key, "none")
                         + " is refused, because this session has booked reports with " + value
                         + " and their resends would be booked again; restore it, or close their trade dates and delete "

@@ -1,11 +1,14 @@
 package io.ruthven.fix;
 
+import io.ruthven.protocol.command.AliasCheck;
 import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Command;
-import io.ruthven.protocol.command.Correction;
+import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.SourceStatistics;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,39 +24,42 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the originals of one batch of fills and amendments. A fill's ID contains its Side as the venue sent it, and a
- * venue may repeat or amend a short sale as a plain sale, so each report has candidate commands for each Side code of
- * its direction.
+ * Finds the originals of the amendments in one batch. A fill's ID contains its Side as the venue sent it, and a venue may
+ * amend a short sale as a plain sale, so an amendment has candidate commands for each Side code of its direction.
  */
 final class OriginalResolver {
     private static final Logger LOG = LoggerFactory.getLogger(OriginalResolver.class);
     private static final int MAX_CONCURRENT_LOOKUPS = 128;
 
+    private record BatchBooking(Booking booking, int reportIndex) {}
+
     private final Cluster cluster;
+    private final List<MappedReport> reports;
+    private final Map<FillId, BatchBooking> batchBookings = new HashMap<>();
     private final Map<FillId, CompletableFuture<Optional<Command>>> lookups = new HashMap<>();
     private final Queue<CompletableFuture<Optional<Command>>> recentLookups = new ArrayDeque<>();
 
-    OriginalResolver(Cluster cluster) {
+    OriginalResolver(Cluster cluster, List<MappedReport> reports) {
         this.cluster = cluster;
+        this.reports = reports;
     }
 
     /** Returns one of the candidates of each report: the first, unless the cluster or the batch has another's original. */
-    List<Command> selectCommands(List<List<Command>> reports) {
+    List<Command> selectCommands() {
         List<Command> commands = new ArrayList<>(reports.size());
-        reports.forEach(candidates -> commands.add(candidates.get(0)));
-
-        reports.stream()
-                .filter(candidates -> candidates.size() == 1)
-                .forEach(candidates -> addCommand(candidates.get(0)));
-        reports.stream().filter(candidates -> candidates.size() > 1).forEach(this::startLookups);
-        for (boolean selectsAmendments : List.of(false, true)) {
-            for (int index = 0; index < reports.size(); index++) {
-                List<Command> candidates = reports.get(index);
-                if (candidates.size() > 1 && selectsAmendments == (findAmendment(candidates.get(0)) != null)) {
-                    commands.set(index, selectsAmendments ? selectAmendment(candidates) : selectFill(candidates));
-                    addCommand(commands.get(index));
-                }
+        List<Integer> undecidedIndexes = new ArrayList<>();
+        for (int index = 0; index < reports.size(); index++) {
+            commands.add(reports.get(index).candidates().get(0));
+            if (reports.get(index).candidates().size() == 1) {
+                addCommand(commands.get(index), index);
+            } else {
+                undecidedIndexes.add(index);
             }
+        }
+        undecidedIndexes.forEach(index -> startLookups(reports.get(index)));
+        for (int index : undecidedIndexes) {
+            commands.set(index, selectAmendment(reports.get(index).candidates()));
+            addCommand(commands.get(index), index);
         }
         return commands;
     }
@@ -64,26 +70,29 @@ final class OriginalResolver {
         return amendment == null || findBooking(amendment.originalId()).isPresent();
     }
 
-    /** Without PossDupFlag or PossResend, a fill that is booked under another Side code may be that of another order. */
-    static Optional<String> findAmbiguousRepeat(String message, Command stated, Command selected) {
-        return findAmendment(stated) != null || getId(stated).equals(getId(selected)) || ReportMapper.isCopy(message)
-                ? Optional.empty()
-                : Optional.of(
-                        "is booked with another Side code as " + getId(selected).text()
-                                + ", but is not marked as a copy; if it is another fill, book it with ruthven load fills as "
-                                + getId(stated).text() + "; then dismiss it");
+    /** The cluster would apply each pending leg on its own, so such an amendment is submitted only after its original. */
+    static boolean amendsGroup(Command command) {
+        return command instanceof Group && findAmendment(command) != null;
     }
 
-    /** Legs are matched by their numbers, so an amendment of some of a group's legs would change the wrong ones. */
-    Optional<String> findLegMismatch(Command command) {
+    /** Returns whether {@code command} amends a group and must wait for it in the gateway. */
+    boolean awaitsGroup(Command command) {
+        return amendsGroup(command)
+                && !hasOriginal(command)
+                && findLoggedBooking(getId(command)).isEmpty();
+    }
+
+    /** Returns why the amendment {@code command} of a group would change the wrong legs, which are matched by number. */
+    Optional<String> findGroupMismatch(Command command) {
         if (!(command instanceof Group group)
                 || !(group.members().get(group.members().size() - 1) instanceof Amendment lastLeg)) {
             return Optional.empty();
         }
         if (!hasOriginal(command)) {
-            // The cluster compares the instrument of a pending cancel, but a correction may replace the instrument.
-            return lastLeg instanceof Correction
-                    ? Optional.of("corrects a spread that is not booked; replay it after its original")
+            return lastLeg.isOriginalDateAssumed()
+                            && awaitsGroup(command)
+                            && isBookedEarlier(AliasCheck.getAliasedId(getFirstBooking(command)))
+                    ? Optional.of("rejected: " + Reason.ORIGINAL_DATE_REQUIRED.getDescription())
                     : Optional.empty();
         }
         boolean hasEqualLegCount = findBooking(lastLeg.originalId()).isPresent()
@@ -97,22 +106,18 @@ final class OriginalResolver {
                         "has another number of legs than its original; amend the legs with ruthven load fills, and dismiss it");
     }
 
-    private void startLookups(List<Command> candidates) {
-        Amendment amendment = findAmendment(candidates.get(0));
-        if (amendment == null) {
-            candidates.stream().skip(1).forEach(candidate -> startLookup(getId(candidate)));
-        } else {
-            startLookup(amendment.originalId());
-        }
+    private boolean isBookedEarlier(FillId id) {
+        return cluster.fetchStatistics(id.source()).stream()
+                .map(SourceStatistics::tradeDate)
+                .filter(date -> date.isBefore(id.tradeDate()))
+                .anyMatch(date ->
+                        findBooking(new FillId(date, id.source(), id.text())).isPresent());
     }
 
-    private Command selectFill(List<Command> candidates) {
-        return candidates.stream()
-                .skip(1)
-                .filter(candidate -> findBooking(getId(candidate)).isPresent())
-                .findFirst()
-                .filter(candidate -> findBooking(getId(candidates.get(0))).isEmpty())
-                .orElse(candidates.get(0));
+    private void startLookups(MappedReport amendment) {
+        FillId originalId = AliasCheck.getAliasedId(amendment.getStatedBooking());
+        (batchBookings.containsKey(originalId) ? amendment.listAliases(originalId) : List.of(originalId))
+                .forEach(this::startLookup);
     }
 
     /** An amendment that preceded its fill may be pending for the wrong Side, and then needs a second identity. */
@@ -156,13 +161,27 @@ final class OriginalResolver {
                 .orElse(true);
     }
 
-    private void addCommand(Command command) {
-        for (Command member : command instanceof Group group ? group.members() : List.of(command)) {
-            lookups.put(getId(member), CompletableFuture.completedFuture(Optional.of(member)));
+    private void addCommand(Command command, int reportIndex) {
+        for (Booking member : MappedReport.listMembers(command)) {
+            batchBookings.putIfAbsent(member.id(), new BatchBooking(member, reportIndex));
         }
     }
 
     private Optional<Command> findBooking(FillId id) {
+        BatchBooking expected = batchBookings.get(id);
+        return expected == null || followsAlias(expected) ? findLoggedBooking(id) : Optional.of(expected.booking());
+    }
+
+    /** The cluster does not book such a fill under its own ID. */
+    private boolean followsAlias(BatchBooking fill) {
+        return fill.booking() instanceof Fill
+                && reports.get(fill.reportIndex()).listAliases(fill.booking().id()).stream()
+                        .anyMatch(
+                                alias -> batchBookings.getOrDefault(alias, fill).reportIndex() < fill.reportIndex()
+                                        || findLoggedBooking(alias).isPresent());
+    }
+
+    private Optional<Command> findLoggedBooking(FillId id) {
         return Futures.awaitResult(lookups.computeIfAbsent(id, cluster::findBooking));
     }
 
@@ -183,6 +202,6 @@ final class OriginalResolver {
     }
 
     private static Booking getFirstBooking(Command command) {
-        return command instanceof Group group ? group.members().get(0) : (Booking) command;
+        return MappedReport.listMembers(command).get(0);
     }
 }

@@ -1,6 +1,7 @@
 package io.ruthven.fix;
 
 import io.ruthven.protocol.command.Amendment;
+import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Reason;
@@ -24,16 +25,17 @@ final class ReportBooker {
     private static final Logger LOG = LoggerFactory.getLogger(ReportBooker.class);
     private static final long RETRY_DELAY_MS = 100;
 
-    /** What replicas answer to an amendment whose checks need a later state machine version. */
+    /** What replicas answer to a command whose checks need a later state machine version. */
     private static final Set<Reason> VERSION_REASONS =
             Set.of(Reason.VERSION_NOT_ACTIVE, Reason.UNSUPPORTED_VERSION, Reason.MALFORMED);
+
+    private static final String AWAITS_GROUP = "pending: no open trade date has the spread; the gateway books the"
+            + " amendment when it arrives; if its date is closed, book an adjustment and dismiss this report";
 
     /** The reports of a batch that have had no effect. */
     record Remainder(List<StoredReport> unbooked, List<StoredReport> pending) {}
 
-    private record MappedReport(String message, List<Command> candidates) {}
-
-    private record ResolvedReport(String message, Command command, Optional<String> refusal) {}
+    private record ResolvedReport(String message, Command command) {}
 
     private record Submission(ResolvedReport report, CompletableFuture<Result> result) {}
 
@@ -51,6 +53,9 @@ final class ReportBooker {
 
     /** The highest state machine version whose commands the cluster has accepted. */
     private int acceptedVersion = 1;
+
+    /** The cluster has refused a command of a later version during the current chunk. */
+    private volatile int maxVersion = Integer.MAX_VALUE;
 
     ReportBooker(GatewaySettings settings, Cluster cluster, NameCache names) {
         this.settings = settings;
@@ -90,43 +95,56 @@ final class ReportBooker {
         skippedCount.addAndGet(
                 messages.size() - (long) reports.size() - remainder.unbooked().size());
         exchanges.persistChanges();
-        for (int start = 0; start < reports.size(); start += Cluster.MAX_SUBMISSION_COUNT) {
-            List<MappedReport> chunk =
-                    reports.subList(start, Math.min(start + Cluster.MAX_SUBMISSION_COUNT, reports.size()));
+        for (int start = 0; start < reports.size(); ) {
+            List<MappedReport> chunk = reports.subList(start, findChunkEnd(reports, start));
             bookResolvedReports(
-                    retryRequest("cannot look up the originals of fills and amendments", () -> resolveReports(chunk)),
+                    retryRequest("cannot look up the originals of amendments", () -> resolveReports(chunk, remainder)),
                     remainder);
+            start += chunk.size();
         }
         unbookedCount.addAndGet(
                 remainder.unbooked().size() + (long) remainder.pending().size());
         return remainder;
     }
 
-    private List<ResolvedReport> resolveReports(List<MappedReport> reports) {
-        OriginalResolver resolver = new OriginalResolver(cluster);
-        List<Command> commands = resolver.selectCommands(
-                reports.stream().map(MappedReport::candidates).toList());
-        return IntStream.range(0, reports.size())
+    /** An amendment of a group is a chunk of its own, so that it is compared only with what the cluster has booked. */
+    private static int findChunkEnd(List<MappedReport> reports, int start) {
+        int maxEnd = Math.min(start + Cluster.MAX_SUBMISSION_COUNT, reports.size());
+        return IntStream.range(start, maxEnd)
+                .filter(index -> OriginalResolver.amendsGroup(
+                        reports.get(index).candidates().get(0)))
+                .map(index -> Math.max(index, start + 1))
+                .findFirst()
+                .orElse(maxEnd);
+    }
+
+    /** Changes {@code remainder} only after the last request, so it can be retried. */
+    private List<ResolvedReport> resolveReports(List<MappedReport> chunk, Remainder remainder) {
+        OriginalResolver resolver = new OriginalResolver(cluster, chunk);
+        List<Command> commands = resolver.selectCommands();
+        Optional<String> mismatch = resolver.findGroupMismatch(commands.get(0));
+        if (mismatch.isPresent()) {
+            remainder.unbooked().add(new StoredReport(chunk.get(0).message(), mismatch.get()));
+            return List.of();
+        }
+        if (resolver.awaitsGroup(commands.get(0))) {
+            remainder.pending().add(new StoredReport(chunk.get(0).message(), AWAITS_GROUP));
+            return List.of();
+        }
+        return IntStream.range(0, chunk.size())
                 .mapToObj(index -> new ResolvedReport(
-                        reports.get(index).message(),
-                        commands.get(index),
-                        resolver.findLegMismatch(commands.get(index))
-                                .or(() -> OriginalResolver.findAmbiguousRepeat(
-                                        reports.get(index).message(),
-                                        reports.get(index).candidates().get(0),
-                                        commands.get(index)))))
+                        chunk.get(index).message(), chunk.get(index).addAliasCheck(commands.get(index))))
                 .toList();
     }
 
     private void bookResolvedReports(List<ResolvedReport> reports, Remainder remainder) {
+        maxVersion = Integer.MAX_VALUE;
         List<ResolvedReport> unsent = new ArrayList<>();
         for (ResolvedReport report : reports) {
-            report.refusal()
-                    .ifPresentOrElse(
-                            reason -> remainder.unbooked().add(new StoredReport(report.message(), reason)),
-                            () -> unsent.add(report));
+            Command command = downgradeCommand(report.command(), maxVersion);
+            unsent.add(new ResolvedReport(report.message(), command));
             // A command that the cluster's version lacks is submitted again in an older form, before any later one.
-            if (report.command().getMinVersion() > acceptedVersion) {
+            if (command.getMinVersion() > acceptedVersion) {
                 awaitResults(submitReports(unsent), remainder);
                 unsent.clear();
             }
@@ -134,20 +152,41 @@ final class ReportBooker {
         awaitResults(submitReports(unsent), remainder);
     }
 
-    /** Submits a pending amendment once its original exists, and returns whether it has taken effect. Thread-safe. */
-    boolean tryResolveAmendment(String message) {
-        List<MappedReport> reports = mapReports(List.of(message), new ArrayList<>());
+    /**
+     * Submits a pending amendment once its original exists. Returns it with its current reason, or nothing if it has
+     * taken effect. Thread-safe.
+     */
+    Optional<StoredReport> resolveAmendment(StoredReport pending) {
+        List<MappedReport> reports = mapReports(List.of(pending.message()), new ArrayList<>());
         if (reports.isEmpty()) {
-            return false;
+            return Optional.of(pending);
         }
-        OriginalResolver resolver = new OriginalResolver(cluster);
-        Command command =
-                resolver.selectCommands(List.of(reports.get(0).candidates())).get(0);
-        if (!resolver.hasOriginal(command) || resolver.findLegMismatch(command).isPresent()) {
-            return false;
+        OriginalResolver resolver = new OriginalResolver(cluster, reports);
+        Command candidate = resolver.selectCommands().get(0);
+        if (!resolver.hasOriginal(candidate)) {
+            return Optional.of(pending);
         }
+        Optional<String> mismatch = resolver.findGroupMismatch(candidate);
+        if (mismatch.isPresent()) {
+            return Optional.of(new StoredReport(pending.message(), mismatch.get()));
+        }
+        Command command = reports.get(0).addAliasCheck(candidate);
         Result result = resubmitOlderForms(command, Futures.awaitResult(cluster.submit(command)));
-        return result.isSuccess() && result.reason() != Reason.PENDING;
+        if (result.reason() == Reason.PENDING || result.status() == Status.UNKNOWN) {
+            return Optional.of(pending);
+        }
+        return result.isSuccess()
+                ? Optional.empty()
+                : Optional.of(new StoredReport(pending.message(), describeFailure(command, result)));
+    }
+
+    private static String describeFailure(Command command, Result result) {
+        String description = result.status().getLabel() + ": " + result.reason().getDescription();
+        return result.reason() == Reason.AMBIGUOUS_ALIAS
+                ? description + "; compare it with the booking at position " + result.position()
+                        + ", book it with ruthven load fills as "
+                        + MappedReport.listMembers(command).get(0).id().text() + " if it is missing, and dismiss it"
+                : description;
     }
 
     private <T> T retryRequest(String problem, Supplier<T> request) {
@@ -166,10 +205,7 @@ final class ReportBooker {
         List<MappedReport> reports = new ArrayList<>(messages.size());
         for (String message : messages) {
             try {
-                List<Command> candidates = mapper.mapReport(message);
-                if (!candidates.isEmpty()) {
-                    reports.add(new MappedReport(message, candidates));
-                }
+                mapper.mapReport(message).ifPresent(reports::add);
             } catch (UnbookableReportException e) {
                 unmapped.add(new StoredReport(message, String.valueOf(e.getMessage())));
             }
@@ -219,14 +255,18 @@ final class ReportBooker {
         if (result.status() == Status.UNKNOWN && result.reason() != Reason.DATE_CLOSED) {
             return false;
         }
-        String description = result.reason().getDescription();
         if (!result.isSuccess()) {
             remainder
                     .unbooked()
                     .add(new StoredReport(
-                            submission.report().message(), result.status().getLabel() + ": " + description));
+                            submission.report().message(),
+                            describeFailure(submission.report().command(), result)));
         } else if (result.reason() == Reason.PENDING) {
-            remainder.pending().add(new StoredReport(submission.report().message(), "pending: " + description));
+            remainder
+                    .pending()
+                    .add(new StoredReport(
+                            submission.report().message(),
+                            "pending: " + result.reason().getDescription()));
         } else {
             (result.status() == Status.APPLIED ? appliedCount : duplicateCount).incrementAndGet();
             if (result.reason() == Reason.CANCELLED) {
@@ -243,6 +283,7 @@ final class ReportBooker {
                 || command.getMinVersion() == 1) {
             return result;
         }
+        maxVersion = command.getMinVersion() - 1;
         Command olderForm = downgradeCommand(command, command.getMinVersion() - 1);
         return resubmitOlderForms(olderForm, Futures.awaitResult(cluster.submit(olderForm)));
     }
@@ -256,10 +297,12 @@ final class ReportBooker {
     }
 
     private static Command downgradeCommand(Command command, int version) {
-        return command instanceof Group group
-                ? new Group(group.members().stream()
-                        .map(member -> ((Amendment) member).downgradeTo(version))
-                        .toList())
-                : ((Amendment) command).downgradeTo(version);
+        if (command.getMinVersion() <= version) {
+            return command;
+        }
+        List<Booking> members = MappedReport.listMembers(command).stream()
+                .<Booking>map(member -> member instanceof Amendment amendment ? amendment.downgradeTo(version) : member)
+                .toList();
+        return members.size() == 1 ? members.get(0) : new Group(members);
     }
 }

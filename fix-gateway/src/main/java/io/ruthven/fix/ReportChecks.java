@@ -15,7 +15,11 @@ import java.util.stream.Stream;
  */
 record ReportChecks(Set<Integer> ignoredTags) {
     /** The tags that {@code RuthvenIgnoredTags} may list. */
-    static final List<Integer> OPTIONAL_TAGS = List.of(14, 19, 32, 39, 48, 63, 64, 207, 231, 381, 614, 762, 854);
+    static final List<Integer> OPTIONAL_TAGS =
+            List.of(11, 14, 19, 32, 37, 39, 48, 63, 64, 207, 231, 381, 614, 762, 854);
+
+    /** What venues send for an ID that they do not state. */
+    static final Set<String> ABSENT_IDS = Set.of("0", "NONE");
 
     /** The OrdStatus values of FIX 4.2 and 4.4, except New, Pending New and Rejected. */
     private static final Set<String> EXECUTED_STATUSES =
@@ -59,7 +63,8 @@ record ReportChecks(Set<Integer> ignoredTags) {
             return;
         }
         if (isStated(body, Tags.EXEC_REF_ID)
-                && !List.of("0", "NONE", body.getText(Tags.EXEC_ID)).contains(body.getText(Tags.EXEC_REF_ID))) {
+                && !ABSENT_IDS.contains(body.getText(Tags.EXEC_REF_ID))
+                && !body.getText(Tags.EXEC_ID).equals(body.getText(Tags.EXEC_REF_ID))) {
             throw createError(body, Tags.EXEC_REF_ID, "amends another execution, but the report is a new fill");
         }
         if (isNonZero(body, Tags.CUM_QTY)

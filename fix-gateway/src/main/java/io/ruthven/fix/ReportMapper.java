@@ -1,6 +1,8 @@
 package io.ruthven.fix;
 
 import io.ruthven.protocol.EpochMicros;
+import io.ruthven.protocol.Sha256;
+import io.ruthven.protocol.command.AliasCheck;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Correction;
@@ -12,6 +14,9 @@ import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.InvalidCommandException;
 import io.ruthven.protocol.command.Trade;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
@@ -21,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quickfix.MessageUtils;
 
 /**
@@ -48,6 +54,9 @@ final class ReportMapper {
 
     /** Sell, sell short, sell short exempt and sell plus. */
     private static final List<String> SELL_SIDES = List.of("2", "5", "6", "4");
+
+    /** The first of these that a report states identifies its order. */
+    private static final List<Integer> ORDER_TAGS = List.of(Tags.ORDER_ID, Tags.CL_ORD_ID);
 
     private static final String SIDE_AS_DEFINED = "B";
     private static final String SIDE_OPPOSITE = "C";
@@ -86,6 +95,7 @@ final class ReportMapper {
     private final NameDirectory names;
     private final ExchangeRegistry exchanges;
     private final ReportChecks checks;
+    private final MessageDigest orderDigest = Sha256.createDigest();
 
     ReportMapper(GatewaySettings settings, NameDirectory names, ExchangeRegistry exchanges) {
         this.settings = settings;
@@ -95,12 +105,11 @@ final class ReportMapper {
     }
 
     /**
-     * Returns no command if the report changes no position, or else the candidates of {@link OriginalResolver}, the one
-     * with the report's own Side first.
+     * Returns nothing if the report changes no position.
      *
      * @throws UnbookableReportException if the report cannot be mapped
      */
-    List<Command> mapReport(String message) {
+    Optional<MappedReport> mapReport(String message) {
         FieldList body = FieldList.parse(message);
         if (settings.validatesChecksum
                 && body.getDecimal(Tags.CHECK_SUM).intValue() != MessageUtils.checksum(message)) {
@@ -108,18 +117,19 @@ final class ReportMapper {
         }
         checkCompId(body, Tags.SENDER_COMP_ID, settings.sessionId.getTargetCompID());
         checkCompId(body, Tags.TARGET_COMP_ID, settings.sessionId.getSenderCompID());
+        boolean isWrapperCopy = hasCopyFlag(body);
         if (body.getText(Tags.MSG_TYPE).equals(XML_MESSAGE)) {
             body = unwrapMessage(body);
         }
         String messageType = body.getText(Tags.MSG_TYPE);
         if (INFORMATIONAL_TYPES.contains(messageType)) {
-            return List.of();
+            return Optional.empty();
         }
         if (!messageType.equals(EXECUTION_REPORT)) {
             throw new UnbookableReportException("message type \"" + messageType + "\" is not supported");
         }
         try {
-            return mapExecutionReport(body);
+            return mapExecutionReport(message, body, isWrapperCopy || hasCopyFlag(body));
         } catch (InvalidCommandException e) {
             throw new UnbookableReportException(String.valueOf(e.getMessage()));
         }
@@ -130,13 +140,6 @@ final class ReportMapper {
         if (message.hasTag(tag) && !message.getText(tag).equals(expected)) {
             throw message.createError(tag, "is not this session's CompID " + expected);
         }
-    }
-
-    /** Returns whether a report that {@link #mapReport} has accepted says that it may repeat an earlier one. */
-    static boolean isCopy(String message) {
-        FieldList body = FieldList.parse(message);
-        return hasCopyFlag(body)
-                || (body.getText(Tags.MSG_TYPE).equals(XML_MESSAGE) && hasCopyFlag(unwrapMessage(body)));
     }
 
     private static boolean hasCopyFlag(FieldList message) {
@@ -153,11 +156,11 @@ final class ReportMapper {
         return FieldList.parse(data.substring(WRAPPER_START.length(), data.length() - WRAPPER_END.length()));
     }
 
-    private List<Command> mapExecutionReport(FieldList body) {
+    private Optional<MappedReport> mapExecutionReport(String message, FieldList body, boolean isCopy) {
         Action action = selectAction(body);
         if (action == Action.NONE) {
             checks.checkOrderEvent(body);
-            return List.of();
+            return Optional.empty();
         }
         String reportingType = body.findText(Tags.MULTI_LEG_REPORTING_TYPE);
         boolean isLeg = reportingType.equals(LEG_REPORT);
@@ -179,7 +182,7 @@ final class ReportMapper {
                 throw new UnbookableReportException("amends the " + (isLeg ? "leg" : "summary")
                         + " form of a spread, which is not booked; dismiss it once the booked form is amended");
             }
-            return List.of();
+            return Optional.empty();
         }
         if (action == Action.FILL) {
             checks.checkFill(body, isSpread);
@@ -193,22 +196,53 @@ final class ReportMapper {
                             ? mapLegs(action, body, tradeDate, sides)
                             : createTrade(action, new TradeFields(body, body, 0, tradeDate), sides));
         }
-        return candidates;
+        return Optional.of(new MappedReport(message, candidates, createAliasCheck(action, body, isCopy)));
+    }
+
+    /** Returns the codes with the direction of the report's Side, or none if the ID has no such code. */
+    private List<String> listEquivalentSides(FieldList body) {
+        String side = body.findText(Tags.SIDE);
+        List<String> sides = BUY_SIDES.contains(side) ? BUY_SIDES : SELL_SIDES;
+        return settings.fillIdTags.contains(Tags.SIDE) && sides.contains(side) ? sides : List.of();
     }
 
     private List<IdSides> listIdSides(Action action, FieldList body) {
         String side = body.findText(Tags.SIDE);
-        List<String> sides = BUY_SIDES.contains(side) ? BUY_SIDES : SELL_SIDES;
         IdSides stated = new IdSides(side, side);
-        if (!settings.fillIdTags.contains(Tags.SIDE) || !sides.contains(side)) {
+        if (action == Action.FILL) {
             return List.of(stated);
         }
         List<IdSides> candidates = new ArrayList<>(List.of(stated));
-        if (action != Action.FILL) {
-            sides.forEach(other -> candidates.add(new IdSides(side, other)));
-        }
-        sides.forEach(other -> candidates.add(new IdSides(other, other)));
+        listEquivalentSides(body).forEach(other -> candidates.add(new IdSides(side, other)));
+        listEquivalentSides(body).forEach(other -> candidates.add(new IdSides(other, other)));
         return candidates.stream().distinct().toList();
+    }
+
+    private @Nullable AliasCheck createAliasCheck(Action action, FieldList body, boolean isCopy) {
+        String codes = String.join("", listEquivalentSides(body));
+        if (codes.isEmpty()) {
+            return null;
+        }
+        String executionId = shortenId(body.getText(action == Action.FILL ? Tags.EXEC_ID : Tags.EXEC_REF_ID));
+        int codeIndex = 0;
+        for (int tag : settings.fillIdTags.subList(0, settings.fillIdTags.indexOf(Tags.SIDE))) {
+            codeIndex += (tag == Tags.EXEC_ID ? executionId : body.getText(tag)).length() + 1;
+        }
+        // Every report that the session has missed is flagged as a copy, so the flag counts only if no order is stated.
+        for (int tag : ORDER_TAGS) {
+            String order = body.findText(tag);
+            if (checks.isStated(body, tag) && !ReportChecks.ABSENT_IDS.contains(order)) {
+                return settings.fillIdTags.contains(tag)
+                        ? new AliasCheck(codeIndex, codes, AliasCheck.UNKNOWN_ORDER, true)
+                        : new AliasCheck(codeIndex, codes, hashOrder(order), action != Action.FILL);
+            }
+        }
+        return new AliasCheck(codeIndex, codes, AliasCheck.UNKNOWN_ORDER, isCopy || action != Action.FILL);
+    }
+
+    private long hashOrder(String order) {
+        return ByteBuffer.wrap(orderDigest.digest(order.getBytes(StandardCharsets.ISO_8859_1)))
+                .getLong();
     }
 
     private Group mapLegs(Action action, FieldList body, LocalDate tradeDate, IdSides sides) {

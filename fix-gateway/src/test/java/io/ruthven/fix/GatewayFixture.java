@@ -6,6 +6,7 @@ import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.SourceStatistics;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.InetAddress;
@@ -103,8 +104,8 @@ final class GatewayFixture implements Cluster {
     }
 
     @Override
-    public boolean hasOpenTradeDate(int source) {
-        return true;
+    public List<SourceStatistics> fetchStatistics(int source) {
+        return List.of();
     }
 
     @Override

@@ -107,7 +107,8 @@ class GatewayStoreTest {
             throws Exception {
         FillId id = createId("E1:" + fillSide);
         cluster.version = version;
-        cluster.bookings.put(id, Fill.of(id, 1, 10, new BigDecimal(-100), new BigDecimal("10.5")));
+        cluster.submit(Fill.of(id, 1, 10, new BigDecimal(-100), new BigDecimal("10.5")))
+                .join();
 
         store.unbooked.addReports(List.of(createReport("17=E1|150=F|" + PURCHASE.replace("54=1", "54=" + fillSide))));
         assertThat(store.replayReports(cluster)).isEqualTo(new ReportCounts(0, 1, 0, 0));

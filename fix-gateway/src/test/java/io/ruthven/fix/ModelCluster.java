@@ -2,15 +2,22 @@ package io.ruthven.fix;
 
 import io.ruthven.client.HistoryToken;
 import io.ruthven.protocol.command.Account;
-import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.FillId;
-import io.ruthven.protocol.command.Group;
+import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.PutAccount;
+import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.command.Status;
+import io.ruthven.state.StateMachine;
+import io.ruthven.state.history.InMemoryFillHistory;
+import io.ruthven.state.position.PositionSettings;
+import io.ruthven.state.position.PositionStore;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,15 +28,22 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 
-/** A cluster in memory that books each identity once, and that a test can stop or restore. */
+/** A state machine in memory, as a cluster that a test can stop or restore. */
 final class ModelCluster implements Cluster {
+    /** The log time of every booking: 2026-03-03 15:00:00 UTC. */
+    private static final long LOG_TIME_MICROS = 1_772_550_000_000_000L;
+
     final Map<FillId, Booking> bookings = new ConcurrentHashMap<>();
     final List<String> appliedIds = new CopyOnWriteArrayList<>();
     final AtomicInteger timeoutCount = new AtomicInteger();
     final AtomicReference<Runnable> beforeNextSubmission = new AtomicReference<>(() -> {});
     volatile List<Instrument> instruments = new GatewayFixture().fetchInstruments();
     volatile boolean isAvailable = true;
-    volatile int version = 2;
+
+    /** Takes effect before the next command, and never decreases after the first. */
+    volatile int version = StateMachine.VERSION;
+
+    private StateMachine state;
     private volatile UUID clusterId = UUID.randomUUID();
 
     private volatile UUID pinnedClusterId = clusterId;
@@ -44,8 +58,13 @@ final class ModelCluster implements Cluster {
         replaceClient();
     }
 
-    void restoreEmptyBackup() {
+    synchronized void removeBookings() {
         bookings.clear();
+        state = null;
+    }
+
+    void restoreEmptyBackup() {
+        removeBookings();
         clusterId = UUID.randomUUID();
     }
 
@@ -74,8 +93,8 @@ final class ModelCluster implements Cluster {
     }
 
     @Override
-    public boolean hasOpenTradeDate(int source) {
-        return !bookings.isEmpty();
+    public synchronized List<SourceStatistics> fetchStatistics(int source) {
+        return state == null ? List.of() : state.getSourceStatistics();
     }
 
     @Override
@@ -93,25 +112,39 @@ final class ModelCluster implements Cluster {
         return token.clusterId().equals(clusterId);
     }
 
-    private Result applyCommand(Command command) {
-        return command instanceof Group group
-                ? group.members().stream().map(this::applyBooking).toList().get(0)
-                : applyBooking((Booking) command);
+    private synchronized Result applyCommand(Command command) {
+        Genesis genesis = new Genesis(new UUID(1, 2), 42, version);
+        if (state == null) {
+            state = new StateMachine(
+                    new InMemoryFillHistory(), new PositionStore(PositionSettings.createSmall(1), Runnable::run), 1);
+            state.beginEntry(1, LOG_TIME_MICROS);
+            logCommand(genesis);
+            for (int id = 1; id <= 12; id++) {
+                logCommand(new PutAccount(new Account(id, "account-" + id, "")));
+                logCommand(new PutInstrument(new Instrument(id, "instrument-" + id, BigDecimal.ONE)));
+            }
+        } else if (state.getVersion() < version) {
+            logCommand(genesis);
+        }
+        Result result = logCommand(command);
+        if (result.status() == Status.APPLIED) {
+            for (Booking member : MappedReport.listMembers(command)) {
+                bookings.put(member.id(), member);
+                appliedIds.add(member.id().text());
+            }
+        }
+        return result;
     }
 
-    private Result applyBooking(Booking booking) {
-        if (booking.getMinVersion() > version) {
-            return Result.ofRejected(Reason.VERSION_NOT_ACTIVE);
-        }
-        Booking first = bookings.putIfAbsent(booking.id(), booking);
-        if (first != null && !first.hasSameContents(booking)) {
-            return Result.ofConflict(1);
-        }
-        if (first == null) {
-            appliedIds.add(booking.id().text());
-        }
-        boolean isPending = booking instanceof Amendment amendment && !bookings.containsKey(amendment.originalId());
-        return new Result(
-                first == null ? Status.APPLIED : Status.DUPLICATE, 1, isPending ? Reason.PENDING : Reason.NONE);
+    private Result logCommand(Command command) {
+        AtomicReference<Result> result = new AtomicReference<>();
+        byte[] bytes = command.toBytes();
+        state.apply(
+                bytes,
+                0,
+                bytes.length,
+                "",
+                (status, position, reason) -> result.set(new Result(status, position, reason)));
+        return result.get();
     }
 }

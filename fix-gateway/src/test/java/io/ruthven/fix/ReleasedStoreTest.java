@@ -81,12 +81,13 @@ class ReleasedStoreTest {
         for (String line : lines.subList(1, lines.size())) {
             String[] fields = line.split(",", -1);
             FillId id = createId(fields[5]);
-            cluster.bookings.put(
-                    id,
-                    fields[2].equals("cancel")
-                            ? new Cancel(id, createId(fields[14]))
-                            : Fill.of(id, 1, 1, new BigDecimal(fields[8]), new BigDecimal(fields[9])));
+            cluster.submit(
+                            fields[2].equals("cancel")
+                                    ? new Cancel(id, createId(fields[14]))
+                                    : Fill.of(id, 1, 1, new BigDecimal(fields[8]), new BigDecimal(fields[9])))
+                    .join();
         }
+        cluster.appliedIds.clear();
     }
 
     private static FillId createId(String text) {

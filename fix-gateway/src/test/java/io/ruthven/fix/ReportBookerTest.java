@@ -185,7 +185,7 @@ class ReportBookerTest {
         assertThatThrownBy(() -> createBooker("RuthvenMultileg=legs", setting))
                 .hasMessageContaining(setting + " is refused");
 
-        cluster.bookings.clear();
+        cluster.removeBookings();
         if (setting.startsWith("RuthvenSource")) {
             Files.delete(directory.resolve("store/FIX.4.4-FIRM-VENUE.identity"));
         }
@@ -222,45 +222,83 @@ class ReportBookerTest {
         assertThat(bookReports(
                         createBooker(), "17=E1|150=F|" + SALE, "17=E2|150=F|" + SALE, "17=E2|150=F|" + SHORT_SALE))
                 .hasSize(2)
-                .allMatch(reason -> reason.contains("another Side code"));
+                .allMatch(reason -> reason.contains("another side code"));
         assertThat(cluster.appliedIds).containsExactly("E1:5", "E2:2");
     }
 
-    @Test
-    @Tag("known-issue")
-    void resentFillOfAnotherOrderIsNotDropped() throws Exception {
-        List<String> reasons =
-                bookReports(createBooker(), "17=E1|37=A|150=F|" + SHORT_SALE, "43=Y|17=E1|37=B|150=F|" + SALE);
+    @ParameterizedTest
+    @CsvSource({"43=Y,37", "97=Y,37", "43=Y|37=NONE,11"})
+    void resentFillOfAnotherOrderIsNotDropped(String flag, int orderTag) throws Exception {
+        String fill = flag + "|17=E1|150=F|" + orderTag;
 
-        assertThatThrownBy(() -> assertThat("accounted for " + (cluster.appliedIds.size() + reasons.size()))
-                        .isEqualTo("accounted for 2"))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("accounted for 1");
+        assertThat(bookReports(createBooker(), fill + "=A|" + SHORT_SALE, fill + "=B|" + SALE))
+                .singleElement()
+                .asString()
+                .contains("another order", "as E1:2");
+        assertThat(cluster.appliedIds).containsExactly("E1:5");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"H,37=A|,37=B|", "G,37=A|,37=B|", "H,'',''"})
+    void amendmentOfAnUnbookedRepeatLeavesTheOtherOrder(String type, String firstOrder, String secondOrder)
+            throws Exception {
+        bookReports(createBooker(), "17=E1|150=F|" + firstOrder + SHORT_SALE, "17=E1|150=F|" + secondOrder + SALE);
+
+        assertThat(bookReports(createBooker(), "17=C1|19=E1|150=" + type + "|" + secondOrder + SALE))
+                .singleElement()
+                .asString()
+                .contains("another order");
+        assertThat(bookReports(createBooker(), "17=C2|19=E1|150=" + type + "|" + firstOrder + SHORT_SALE))
+                .isEmpty();
+        assertThat(cluster.appliedIds).containsExactly("E1:5", "C2:5");
     }
 
     @Test
-    @Tag("known-issue")
-    void cancelOfAnUnbookedRepeatLeavesTheOtherOrder() throws Exception {
-        bookReports(createBooker(), "17=E1|37=A|150=F|" + SHORT_SALE, "17=E1|37=B|150=F|" + SALE);
-        bookReports(createBooker(), "17=C1|19=E1|37=B|150=H|" + SALE);
+    void earlyCancelOfAnotherOrderStaysListed() throws Exception {
+        GatewayStore store =
+                bookAndResolveReports("", "17=C1|19=E1|37=B|150=H|" + SALE, "17=E1|37=A|150=F|" + SHORT_SALE);
 
-        assertThatThrownBy(() -> assertThat(String.valueOf(cluster.bookings.get(createId("C1:2"))))
-                        .doesNotContain("E1:5"))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("Cancel");
+        assertThat(store.listUnbooked()).singleElement().asString().contains("another order");
+        assertThat(cluster.appliedIds).containsExactly("C1:2", "E1:5");
     }
 
-    /** The second session books its copy between the first one's lookup and submission. */
-    @Test
-    @Tag("known-issue")
-    void simultaneousRepeatWithAnotherSellCodeIsADuplicate() throws Exception {
-        ReportBooker secondSession = createBooker();
-        cluster.beforeNextSubmission.set(() -> bookReports(secondSession, "17=E1|150=F|" + SHORT_SALE));
-        bookReports(createBooker(), "17=E1|150=F|" + SALE);
+    /** The second session books its copy directly before the first one's submission. */
+    @ParameterizedTest
+    @CsvSource({"'17,54',E1:5", "'55,17,54,1',IBM:E1:5:alpha", "'54,17,37',5:E1:A"})
+    void simultaneousRepeatWithAnotherSellCodeIsADuplicate(String idTags, String expectedId) throws Exception {
+        ReportBooker firstSession = createBooker("RuthvenFillIdTags=" + idTags);
+        ReportBooker secondSession = createBooker("RuthvenFillIdTags=" + idTags);
+        cluster.beforeNextSubmission.set(() -> bookReports(secondSession, "17=E1|37=A|150=F|" + SHORT_SALE));
+        bookReports(firstSession, "17=E1|37=A|150=F|" + SALE);
 
-        assertThatThrownBy(() -> assertThat(cluster.appliedIds).containsExactly("E1:5"))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("E1:2");
+        assertThat(cluster.appliedIds).containsExactly(expectedId);
+        assertThat(firstSession.getCounts()).isEqualTo(new ReportCounts(0, 1, 0, 0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cancelInTheBatchOfARepeatReachesTheBookedFill(boolean isFillInBatch) throws Exception {
+        String fill = "17=E1|37=A|150=F|" + SHORT_SALE;
+        bookReports(createBooker(), isFillInBatch ? FILL : fill);
+        bookReports(
+                createBooker(),
+                isFillInBatch ? fill : FILL,
+                "17=E1|37=A|150=F|" + SALE,
+                "17=BUST|19=E1|37=A|150=H|" + SALE);
+
+        assertThat(((Cancel) cluster.bookings.get(createId("BUST:2"))).originalId())
+                .isEqualTo(createId("E1:5"));
+    }
+
+    @Test
+    void runningGatewayChecksSideCodesOnceVersion3IsActive() throws Exception {
+        ReportBooker booker = createBooker();
+        cluster.version = 2;
+        bookReports(booker, FILL, "17=E1|37=A|150=F|" + SHORT_SALE);
+        cluster.version = 3;
+
+        assertThat(bookReports(booker, "17=E1|37=A|150=F|" + SALE)).hasSize(1);
+        assertThat(cluster.appliedIds).containsExactly("E1:1", "E1:5");
     }
 
     /** The file's writer has stalled within the factor 0.25 since before the gateway's start. */
@@ -293,9 +331,13 @@ class ReportBookerTest {
     /** A timeout ends the commands that fill the client, which then accepts the rest of the batch. */
     @Test
     void reportsThatTimedOutPrecedeTheRestOfTheirBatch() throws Exception {
+        // A booker submits its first report alone, to learn the cluster's version.
+        ReportBooker booker = createBooker();
+        bookReports(booker, FILL);
+        cluster.appliedIds.clear();
         cluster.timeoutCount.set(4096);
         bookReports(
-                createBooker(),
+                booker,
                 IntStream.rangeClosed(0, 4096)
                         .mapToObj(index -> "17=" + index + "|150=F|" + PURCHASE)
                         .toArray(String[]::new));
@@ -359,27 +401,52 @@ class ReportBookerTest {
                 .contains("EUR/USD|64=");
     }
 
-    /** The cluster applies a pending cancel when its fill arrives, whatever the group's other legs. */
-    @Test
-    @Tag("known-issue")
-    void earlyCancelOfOneLegIsNotLogged() throws Exception {
-        ReportBooker booker = createBooker("RuthvenMultileg=group");
-        bookReports(booker, "17=S2|19=S1|150=H|442=3|" + PURCHASE + "555=1|" + FIRST_LEG);
-        assertThat(bookReports(booker, SPREAD)).isEmpty();
+    /** The cluster would apply a pending cancel when its fill arrives, whatever the group's other legs. */
+    @ParameterizedTest
+    @CsvSource({
+        "H,555=1|" + FIRST_LEG + ",number of legs",
+        "G,555=1|" + SECOND_LEG + ",number of legs",
+        "H,555=2|" + FIRST_LEG + FIRST_LEG + ",than the cancel states"
+    })
+    void earlyAmendmentOfSomeLegsIsNotLogged(String type, String legs, String expectedReason) throws Exception {
+        GatewayStore store = bookAndResolveReports(
+                "RuthvenMultileg=group", "17=S2|19=S1|150=" + type + "|442=3|" + PURCHASE + legs, SPREAD);
 
-        assertThatThrownBy(() -> assertThat(cluster.bookings.keySet()).doesNotContain(createId("S2:1#1")))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("S1:1#2");
+        assertThat(cluster.appliedIds).containsExactly("S1:1#1", "S1:1#2");
+        assertThat(store.listUnbooked()).singleElement().asString().contains(expectedReason);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"G", "H"})
+    void earlyAmendmentOfEveryLegIsBookedAfterItsGroup(String type) throws Exception {
+        GatewayStore store = bookAndResolveReports(
+                "RuthvenMultileg=group", SPREAD.replace("17=S1|150=F", "17=S2|19=S1|150=" + type), SPREAD);
+
+        assertThat(cluster.appliedIds).containsExactly("S1:1#1", "S1:1#2", "S2:1#1", "S2:1#2");
+        assertThat(store.listUnbooked()).isEmpty();
     }
 
     @Test
-    void correctionThatPrecedesItsGroupIsUnbooked() throws Exception {
-        assertThat(bookReports(
-                        createBooker("RuthvenMultileg=group"),
-                        "17=S2|19=S1|150=G|442=3|" + PURCHASE + "555=1|" + SECOND_LEG))
-                .singleElement()
-                .asString()
-                .contains("replay");
+    void cancelOfAnEarlierDatesGroupDoesNotWaitForTodays() throws Exception {
+        GatewayStore store = bookAndResolveReports(
+                "RuthvenMultileg=group",
+                SPREAD.replace("20260303", "20260302"),
+                SPREAD.replace("17=S1|150=F", "17=S2|19=S1|150=H"),
+                SPREAD);
+
+        assertThat(cluster.appliedIds).doesNotContain("S2:1#1");
+        assertThat(store.listUnbooked()).singleElement().asString().contains("earlier trade date");
+    }
+
+    /** Books each report as a batch, and then resolves the pending amendments. */
+    private GatewayStore bookAndResolveReports(String setting, String... bodies) throws IOException {
+        GatewayStore store = new GatewayStore(GatewayFixture.loadSettings(directory));
+        ReportBooker booker = createBooker(setting);
+        for (String body : bodies) {
+            store.addRemainder(booker.bookReports(List.of(frameReport(body))));
+        }
+        store.removeResolvedAmendments(booker, cluster);
+        return store;
     }
 
     private void writeOldSymbolMap(String rows) throws IOException {

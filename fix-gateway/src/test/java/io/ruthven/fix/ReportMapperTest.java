@@ -240,8 +240,8 @@ class ReportMapperTest {
                         settings,
                         new NameCache(settings, new GatewayFixture()).getNames(),
                         new ExchangeRegistry(settings))
-                .mapReport(GatewayFixture.frameMessage(fields)).stream()
-                        .findFirst()
-                        .orElse(null);
+                .mapReport(GatewayFixture.frameMessage(fields))
+                .map(report -> report.candidates().get(0))
+                .orElse(null);
     }
 }

@@ -9,6 +9,7 @@ import static io.ruthven.state.Commands.createId;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Adjustment;
 import io.ruthven.protocol.command.AdvanceLogTime;
+import io.ruthven.protocol.command.AliasCheck;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.ChecksumReport;
@@ -90,6 +91,7 @@ final class TinyBookGenerator {
                         ? List.of(new DeleteHistory(deletion.position(), false), deletion)
                         : List.of(command);
             }
+            case 16, 17, 18, 19, 20, 21 -> List.of(generateBooking(), generateAliasedGroup());
             default -> List.of(generateBooking());
         };
     }
@@ -150,6 +152,10 @@ final class TinyBookGenerator {
         };
         bookings.add(command);
         return command;
+    }
+
+    private Group generateAliasedGroup() {
+        return new Group(List.of(generateTrade()), new AliasCheck(1, "012", random.nextInt(3), random.nextBoolean()));
     }
 
     private Trade generateTrade() {

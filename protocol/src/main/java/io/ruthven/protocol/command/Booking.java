@@ -41,7 +41,7 @@ public sealed interface Booking extends Command permits Trade, BackOfficeBooking
     static <T extends Booking> T decodeMember(ByteReader reader, Class<T> expectedClass) {
         CommandType type = CommandType.fromCode(reader.readUnsignedByte());
         // Nested groups are refused before they are read, which bounds the recursion.
-        if (type != CommandType.GROUP) {
+        if (type != CommandType.GROUP && type != CommandType.ALIASED_GROUP) {
             Command command = type.decodeBody(reader);
             if (expectedClass.isInstance(command)) {
                 return expectedClass.cast(command);

@@ -36,6 +36,7 @@ public enum CommandType {
     UPDATE_INSTRUMENT(28, Category.ADMINISTRATION, 3),
     UPDATE_ACCOUNT(29, Category.ADMINISTRATION, 3),
     QUANTITY_CANCEL(30, Category.TRADE, 3),
+    ALIASED_GROUP(31, Category.TRADE, 3),
     COMMIT_DATED_MARKS(40, Category.ADMINISTRATION, 2),
     RESTORE_MARKS(41, Category.INTERNAL, 2),
     DELETE_HISTORY(42, Category.ADMINISTRATION, 2),
@@ -107,7 +108,7 @@ public enum CommandType {
         return switch (this) {
             case FILL, CANCEL, CORRECTION, GROUP, OPENING_POSITION, ADJUSTMENT, TRANSFER, EXPIRY, SPLIT -> true;
             case CHECKED_CANCEL, CHECKED_CORRECTION, DELIVERING_EXPIRY, REVERSAL -> true;
-            case UPDATE_INSTRUMENT, UPDATE_ACCOUNT, QUANTITY_CANCEL -> true;
+            case UPDATE_INSTRUMENT, UPDATE_ACCOUNT, QUANTITY_CANCEL, ALIASED_GROUP -> true;
             case RETIREMENT, DELETE_UNUSED_HISTORY -> false;
             case CREATE_CUT, RELEASE_CUT, SET_RETENTION, PIN_END_OF_DAY, FREEZE_DATES, CLOSE_DATES, DISMISS_PENDING ->
                 false;
@@ -131,7 +132,8 @@ public enum CommandType {
             case CHECKED_CANCEL -> Cancel.decodeCheckedBody(reader, false);
             case QUANTITY_CANCEL -> Cancel.decodeCheckedBody(reader, true);
             case CHECKED_CORRECTION -> Correction.decodeBody(reader, true);
-            case GROUP -> Group.decodeBody(reader);
+            case GROUP -> Group.decodeBody(reader, false);
+            case ALIASED_GROUP -> Group.decodeBody(reader, true);
             case OPENING_POSITION -> RowBooking.decodeBody(reader, OpeningPosition::new);
             case ADJUSTMENT -> RowBooking.decodeBody(reader, Adjustment::new);
             case TRANSFER -> Transfer.decodeBody(reader);

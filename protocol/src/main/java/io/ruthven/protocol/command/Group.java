@@ -3,9 +3,15 @@ package io.ruthven.protocol.command;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Trades, or else adjustments and transfers, that apply at one log position, all or none, with one result. */
-public record Group(List<? extends Booking> members) implements Command {
+/**
+ * Trades, or else adjustments and transfers, that apply at one log position, all or none, with one result.
+ *
+ * @param aliasCheck needs state machine version 3
+ */
+public record Group(
+        List<? extends Booking> members, @Nullable AliasCheck aliasCheck) implements Command {
     public static final int MAX_MEMBER_COUNT = 1024;
 
     public Group {
@@ -18,6 +24,13 @@ public record Group(List<? extends Booking> members) implements Command {
                         + "; a group has only trades, or only adjustments and transfers");
             }
         }
+        if (aliasCheck != null) {
+            aliasCheck.checkMembers(members);
+        }
+    }
+
+    public Group(List<? extends Booking> members) {
+        this(members, null);
     }
 
     public static Group of(Booking... members) {
@@ -26,12 +39,12 @@ public record Group(List<? extends Booking> members) implements Command {
 
     @Override
     public CommandType getType() {
-        return CommandType.GROUP;
+        return aliasCheck == null ? CommandType.GROUP : CommandType.ALIASED_GROUP;
     }
 
     @Override
     public int getMinVersion() {
-        int version = members.get(0) instanceof Trade ? 1 : 2;
+        int version = members.get(0) instanceof Trade ? getType().getMinVersion() : 2;
         for (Booking member : members) {
             version = Math.max(version, member.getMinVersion());
         }
@@ -41,9 +54,14 @@ public record Group(List<? extends Booking> members) implements Command {
     @Override
     public void encodeBody(ByteWriter writer) {
         writer.writeList(members, Booking::encodeMember);
+        if (aliasCheck != null) {
+            aliasCheck.encode(writer);
+        }
     }
 
-    static Group decodeBody(ByteReader reader) {
-        return new Group(reader.readList(input -> Booking.decodeMember(input, Booking.class)));
+    static Group decodeBody(ByteReader reader, boolean hasAliasCheck) {
+        return new Group(
+                reader.readList(input -> Booking.decodeMember(input, Booking.class)),
+                hasAliasCheck ? AliasCheck.decode(reader) : null);
     }
 }

@@ -1,8 +1,10 @@
 package io.ruthven.state.booking;
 
+import io.ruthven.protocol.command.AliasCheck;
 import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Reversal;
 import io.ruthven.state.booking.ChainStore.Link;
 import io.ruthven.state.history.HistoryRecord;
@@ -34,6 +36,9 @@ final class ChainPreloader {
         List<CompletableFuture<?>> reads = new ArrayList<>();
         for (int index = 0; index < batch.getCommandCount(); index++) {
             if (!batch.hasOnlyFills(index) && !batch.hasEarlyResult(index)) {
+                if (batch.getCommand(index) instanceof Group group && group.aliasCheck() != null) {
+                    preloader.preloadAliases(group.members().get(0), group.aliasCheck(), reads);
+                }
                 for (Booking booking : IdentityCheck.getBookings(batch.getCommand(index))) {
                     if (booking instanceof Amendment amendment) {
                         recorder.prefetchKeys(amendment);
@@ -59,6 +64,19 @@ final class ChainPreloader {
             }
             return HistoryRecorder.isFill(booking.get()) ? preloadRevisions(id, 0, 1) : preloadRoot(id);
         });
+    }
+
+    /** Adds the reads of {@link AliasRules} to {@code reads}. A fill normally has none. */
+    private void preloadAliases(Booking booking, AliasCheck check, List<CompletableFuture<?>> reads) {
+        FillId id = AliasCheck.getAliasedId(booking);
+        List<FillId> aliases = check.listAliases(id);
+        if (booking instanceof Amendment || aliases.stream().anyMatch(recorder::mayBeBooked)) {
+            reads.add(preloadRecord(id, AliasRules.ORDER_REVISION));
+            for (FillId alias : aliases) {
+                reads.add(preloadChain(alias));
+                reads.add(preloadRecord(alias, AliasRules.ORDER_REVISION));
+            }
+        }
     }
 
     private CompletableFuture<Void> preloadRoot(FillId id) {

@@ -188,6 +188,11 @@ public final class HistoryRecorder {
         return history.mayContain(hashWrittenKey(record.getLength()));
     }
 
+    /** Returns false if {@code id} is certainly not booked. */
+    boolean mayBeBooked(FillId id) {
+        return history.mayContain(hashWrittenKey(writeBookingKey(id)));
+    }
+
     /** Finds chain state, or with {@link PreloadedRecords#BOOKING_REVISION} a booking, without blocking. */
     CompletableFuture<Optional<HistoryRecord>> findRecordAsync(FillId id, int revision) {
         int keyLength = writeKey(id, revision);

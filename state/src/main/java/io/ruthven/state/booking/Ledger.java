@@ -7,6 +7,7 @@ import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Genesis;
+import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.PendingAmendment;
 import io.ruthven.protocol.command.PutInstrument;
@@ -174,7 +175,9 @@ public final class Ledger {
         }
         Result result = IdentityCheck.findResult(bookings, originals, catalogs.getClosedDates());
         if (result == null) {
-            return applyNewBookings(command, bookings, principal);
+            return command instanceof Group group && group.aliasCheck() != null
+                    ? applyAliasedGroup(group, new AliasRules(context.recorder(), group, group.aliasCheck()), principal)
+                    : applyNewBookings(command, bookings, principal);
         }
         if (result.status() == Status.DUPLICATE) {
             context.recordDuplicate(result.position());
@@ -249,6 +252,25 @@ public final class Ledger {
 
     BookingContext getContext() {
         return context;
+    }
+
+    private Result applyAliasedGroup(Group group, AliasRules rules, String principal) {
+        HistoryEntry conflicting = rules.findConflictingEntry();
+        if (conflicting == null) {
+            Result result = applyNewBookings(group, group.members(), principal);
+            if (result.isSuccess()) {
+                rules.recordKnownOrder();
+            }
+            return result;
+        }
+        Group repeated = rules.findRepeatedGroup(conflicting);
+        if (repeated != null) {
+            return applyBookings(repeated, principal);
+        }
+        rules.recordOrder();
+        Result result = new Result(Status.REJECTED, conflicting.position(), Reason.AMBIGUOUS_ALIAS);
+        context.recorder().recordCommand(group, result, principal);
+        return result;
     }
 
     private Result applyNewBookings(Command command, List<? extends Booking> bookings, String principal) {
