@@ -21,7 +21,8 @@ final class Ballot {
     }
 
     boolean isWon() {
-        return grants.getQuorumValue() > 0;
+        return grants.getQuorumValue() > 0
+                && !(request.preVote() && context.forcedMembers.isPreVoteMissing(slot -> grants.getValue(slot) > 0));
     }
 
     boolean hasActiveMajority() {

@@ -37,7 +37,9 @@ final class Candidate implements Role {
     }
 
     void startElection(String cause) {
-        startElection(cause, context.isForcedTerm() || (preVotes != null && !preVotes.hasActiveMajority()));
+        startElection(
+                cause,
+                context.forcedMembers.isElectionPending() || (preVotes != null && !preVotes.hasActiveMajority()));
     }
 
     void startElection(String cause, boolean mayBeRolledBack) {
@@ -83,6 +85,7 @@ final class Candidate implements Role {
     @Override
     public void onMessage(int slot, Envelope envelope) {
         if (envelope.message() instanceof VoteResponse response) {
+            context.forcedMembers.recordResponse(slot);
             Ballot ballot = response.preVote() ? preVotes : votes;
             if (ballot != null && response.granted()) {
                 ballot.recordGrant(slot, context.getCountedState(slot, envelope));

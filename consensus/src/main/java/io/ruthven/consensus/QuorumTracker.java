@@ -36,6 +36,10 @@ final class QuorumTracker {
         activeValues[slot] = 0;
     }
 
+    long getValue(int slot) {
+        return values[slot];
+    }
+
     long getActiveValue(int slot) {
         return activeValues[slot];
     }

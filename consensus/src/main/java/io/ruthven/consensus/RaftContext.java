@@ -21,6 +21,7 @@ final class RaftContext {
     final Messenger messenger;
     final CommittedLog committed;
     final ElectionTimeout electionTimeout;
+    final ForcedMembers forcedMembers;
 
     /** The slots of the peers that could take over the leadership without first replaying their log. */
     final BitSet servingPeers = new BitSet();
@@ -63,6 +64,7 @@ final class RaftContext {
         messenger = new Messenger(voters, self.id(), persistent, host);
         committed = new CommittedLog(log, host, self, lastJoins, resumeRecord);
         electionTimeout = new ElectionTimeout(settings);
+        forcedMembers = new ForcedMembers(this);
         unansweredSinceNs = new long[voters.getCount()];
         Arrays.fill(unansweredSinceNs, Long.MAX_VALUE);
         silenceLimitsNs = new long[voters.getCount()];
@@ -195,11 +197,6 @@ final class RaftContext {
 
     boolean wasForcedInCurrentTerm() {
         return persistent.getTerm() == forcedTerm;
-    }
-
-    /** Returns whether an operator has forced a quorum since the last election that this voter knows of. */
-    boolean isForcedTerm() {
-        return wasForcedInCurrentTerm() || (wasForced() && committed.getCommittedJoinIndex() == 0);
     }
 
     void becomeActive(String cause) {

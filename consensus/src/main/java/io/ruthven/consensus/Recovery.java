@@ -74,6 +74,8 @@ final class Recovery {
         if (context.getVoterState() == VoterState.DAMAGED) {
             throw new IllegalStateException(describeSelf() + " is damaged and cannot be part of a forced quorum");
         }
+        // A member that refuses can still win the election, with the votes of the others.
+        context.forcedMembers.setMembers(memberIds);
         if (context.resumeRecord.hasProvedLoss()) {
             throw new IllegalStateException(
                     describeSelf()

@@ -126,6 +126,63 @@ class RecoveryTest extends ThreeVoterFixture {
         assertThat(cluster.commitEntries(1)).isEqualTo(cluster.invariants.getCommitIndex());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void forcedQuorumKeepsAnEntryThatOnlyOneMemberStillHas(boolean doesHolderRefuse) {
+        TestCluster five = TestCluster.startCluster(5);
+        TestVoter leader = five.findLeader();
+        five.runForMillis(100);
+        Image shortenedDisk = five.getPeer(leader, 1).log.disk.createCopy();
+        five.killVoter(five.getPeer(leader, 2));
+        five.killVoter(five.getPeer(leader, 3));
+        long index = five.commitEntries(1);
+        long term = leader.node.getTerm();
+        five.getRunningVoters().forEach(five::killVoter);
+        five.inFlight.clear();
+        TestVoter stoppedHolder = five.getPeer(leader, 4);
+        TestVoter holder = doesHolderRefuse
+                ? five.replaceMachine(stoppedHolder, stoppedHolder.log.disk)
+                : five.rebootMachine(stoppedHolder);
+        TestVoter[] members = {
+            five.restartVoter(five.rebootMachine(five.getPeer(leader, 1)), shortenedDisk),
+            five.rebootMachine(five.getPeer(leader, 2)),
+            five.rebootMachine(five.getPeer(leader, 3)),
+            holder
+        };
+
+        for (TestVoter member : members) {
+            if (doesHolderRefuse && member.id == holder.id) {
+                assertThatIllegalStateException().isThrownBy(() -> member.node.forceQuorum(getIncarnations(members)));
+            } else {
+                member.node.forceQuorum(getIncarnations(members));
+            }
+        }
+        holder.paused = true;
+        five.runForMillis(700);
+        holder.paused = false;
+        five.runUntilConverged();
+
+        assertThat(five.findLeader().log.getTermAt(index)).isEqualTo(term);
+        assertThat(five.findLeader().node.getTerm()).isGreaterThan(term + 100);
+    }
+
+    @Test
+    void forcedQuorumDoesNotWaitForAMemberThatHasStopped() {
+        TestCluster five = TestCluster.startCluster(5);
+        five.runForMillis(100);
+        five.getRunningVoters().forEach(five::killVoter);
+        TestVoter[] members = List.copyOf(five.voters).stream()
+                .skip(1)
+                .map(five::rebootMachine)
+                .toArray(TestVoter[]::new);
+
+        forceQuorum(members);
+        five.killVoter(members[0]);
+        five.runUntilConverged();
+
+        assertThat(five.commitEntries(1)).isEqualTo(five.invariants.getCommitIndex());
+    }
+
     @Test
     void forcedQuorumNeedsTheCurrentIncarnationsOfAnUndamagedMajority() {
         TestVoter empty = cluster.restartVoter(b, new Image());
