@@ -68,9 +68,16 @@ final class Admission {
         this.resourceCheck = resourceCheck;
     }
 
-    SubmissionCodec addCodec(Clock clock, Executor sessionLoop, Executor fromSequencer, Executor toSequencer) {
+    SubmissionCodec addCodec(
+            long maxPreparedBytes, Clock clock, Executor sessionLoop, Executor fromSequencer, Executor toSequencer) {
         SubmissionCodec codec = new SubmissionCodec(
-                this, proposals.getCopyTable().createFilter(), clock, sessionLoop, fromSequencer, toSequencer);
+                this,
+                proposals.getCopyTable().createFilter(),
+                maxPreparedBytes,
+                clock,
+                sessionLoop,
+                fromSequencer,
+                toSequencer);
         codecs.add(codec);
         return codec;
     }

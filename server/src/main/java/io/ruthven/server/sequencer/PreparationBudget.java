@@ -8,15 +8,13 @@ import java.util.Queue;
 final class PreparationBudget {
     private static final int BYTES_PER_COMMAND = 100;
     private static final int BYTES_PER_BATCH = 3000;
-    private static final int HEAP_DIVISOR = 32;
-    private static final long MIN_COMMAND_COUNT = 1 << 18;
 
     private final long maxCommandCount;
     private final Queue<Runnable> waiters = new ArrayDeque<>();
     private long reservedCount;
 
-    PreparationBudget(long maxHeapBytes) {
-        maxCommandCount = Math.max(MIN_COMMAND_COUNT, maxHeapBytes / HEAP_DIVISOR / BYTES_PER_COMMAND);
+    PreparationBudget(long maxBytes) {
+        maxCommandCount = maxBytes / BYTES_PER_COMMAND;
     }
 
     /** Returns the reservation for one submission, in which each boundary command may add a batch. */

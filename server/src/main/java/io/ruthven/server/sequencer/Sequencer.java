@@ -176,7 +176,8 @@ public final class Sequencer {
     public SubmissionCodec addSessionLoop(EventLoop sessionLoop, Outbox toSequencer, Consumer<LeaderNotice> onNotice) {
         Outbox outbox = new Outbox(sessionLoop);
         subscribers.add(new Subscriber(outbox, onNotice));
-        return admission.addCodec(clock, sessionLoop, outbox, toSequencer);
+        return admission.addCodec(
+                environment.settings.sequencer().maxPreparedBytes(), clock, sessionLoop, outbox, toSequencer);
     }
 
     public void start() {

@@ -33,8 +33,8 @@ final class Submission {
     long arrivalNs;
     int cost;
 
-    /** The client ID of {@link #request}, bound to the principal. */
-    long boundClientId;
+    /** The client ID of {@link #request}, bound to the principal. It is boxed once per client, not per lookup. */
+    Long boundClientId = 0L;
 
     /** Every lookup of a repeat includes this log position. */
     long lookupPosition;

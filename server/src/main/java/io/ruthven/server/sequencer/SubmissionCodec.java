@@ -29,11 +29,10 @@ public final class SubmissionCodec {
     final Executor fromSequencer;
     final Executor toSequencer;
     final CopyFilter copyFilter;
-    final PreparationBudget budget = new PreparationBudget(Runtime.getRuntime().maxMemory());
+    final PreparationBudget budget;
 
     /** For submissions with boundary commands, which take so long to decide that fills must not wait for their memory. */
-    final PreparationBudget boundaryBudget =
-            new PreparationBudget(Runtime.getRuntime().maxMemory());
+    final PreparationBudget boundaryBudget;
 
     final LookupMonitor lookups = new LookupMonitor();
     int replayLookupCount;
@@ -51,12 +50,15 @@ public final class SubmissionCodec {
     SubmissionCodec(
             Admission admission,
             CopyFilter copyFilter,
+            long maxPreparedBytes,
             Clock clock,
             Executor loop,
             Executor fromSequencer,
             Executor toSequencer) {
         this.admission = admission;
         this.copyFilter = copyFilter;
+        budget = new PreparationBudget(maxPreparedBytes);
+        boundaryBudget = new PreparationBudget(maxPreparedBytes);
         this.responseEncoder = new ResponseEncoder(copyFilter);
         this.clock = clock;
         this.loop = loop;

@@ -40,7 +40,7 @@ public final class SubmissionPipeline {
     private int lookupCount;
     private int replayLookupCount;
     private long statedClientId;
-    private long boundClientId;
+    private Long boundClientId = 0L;
 
     /** The unanswered submissions with a command other than a fill, which may change the result of a later copy. */
     private int mixedSubmissionCount;
@@ -96,7 +96,7 @@ public final class SubmissionPipeline {
     }
 
     /** Derives an ID that no other principal can state. A learner may name any principal, so its clients get other IDs. */
-    private long bindClientId(long clientId) {
+    private Long bindClientId(long clientId) {
         if (clientId != statedClientId) {
             ByteWriter key = new ByteWriter()
                     .writeLong(clientId)

@@ -52,6 +52,7 @@ public record ReplicaSettings(
                         1L << 30,
                         values.takeMebibytes("disk_reserve_mb", 1024, 0),
                         32 << 10,
+                        Math.max(25 << 20, Runtime.getRuntime().maxMemory() / 32),
                         coreCount < 4),
                 parseThreads(values, coreCount, hasCpuQuota),
                 LogSettings.DEFAULT,
@@ -82,7 +83,8 @@ public record ReplicaSettings(
             HistorySettings history) {
         return new ReplicaSettings(
                 raft,
-                new SequencerSettings(MICROSECONDS.toNanos(500), checkpointCommandCount, 4 << 20, 256 << 10, 512, true),
+                new SequencerSettings(
+                        MICROSECONDS.toNanos(500), checkpointCommandCount, 4 << 20, 256 << 10, 512, 256 << 20, true),
                 new ThreadSettings(1, 1, 0, 0, false),
                 LogSettings.TINY,
                 store,

@@ -8,6 +8,7 @@ package io.ruthven.server.settings;
  * @param checkpointLogBytes the log size after which a checkpoint is due, since a small entry still takes a block
  * @param diskReserveBytes the free disk space below which fills are refused
  * @param prepareBatchBytes the committed entries that one worker parses and resolves at a time
+ * @param maxPreparedBytes the heap for the parsed, unanswered commands of one session loop
  * @param hasFewCores whether CPU contention extends the election timeout; with more cores, peak load alone causes it
  */
 public record SequencerSettings(
@@ -16,4 +17,5 @@ public record SequencerSettings(
         long checkpointLogBytes,
         long diskReserveBytes,
         int prepareBatchBytes,
+        long maxPreparedBytes,
         boolean hasFewCores) {}

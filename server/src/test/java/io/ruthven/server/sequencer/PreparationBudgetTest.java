@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class PreparationBudgetTest {
     @Test
     void resumesWaitersInOrderWhileCommandsFit() {
-        PreparationBudget budget = new PreparationBudget(1 << 30);
+        PreparationBudget budget = new PreparationBudget(32 << 20);
         List<Integer> resumed = new ArrayList<>();
         budget.reserveCommands(400_000);
         assertThat(budget.isExhausted()).isTrue();

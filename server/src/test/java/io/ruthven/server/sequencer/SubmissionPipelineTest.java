@@ -29,6 +29,7 @@ class SubmissionPipelineTest {
     private final SubmissionCodec codec = new SubmissionCodec(
             null,
             new CopyTable().createFilter(),
+            25 << 20,
             platform.getClock(),
             loopTasks::add,
             loopTasks::add,

@@ -1,0 +1,98 @@
+package io.ruthven.simulator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ruthven.client.ClientSettings;
+import io.ruthven.client.transport.Dialer;
+import io.ruthven.client.transport.RequestConnection;
+import io.ruthven.consensus.RaftSettings;
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.command.AdvanceLogTime;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.handshake.Purpose;
+import io.ruthven.protocol.wire.ClientSequence;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.Response;
+import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.runtime.EventLoop;
+import io.ruthven.simulator.platform.Scheduler;
+import io.ruthven.simulator.platform.SimulatedProcess;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Submits numbered attempts as a client of the wire protocol. Durations are in virtual time. */
+class AttemptOrderTest {
+    private final SimulatedCluster cluster = new SimulatedCluster(new Scheduler(1), 3, RaftSettings.DEFAULT, 100_000);
+    private final SimulatedReplica leader;
+
+    AttemptOrderTest() {
+        cluster.bootstrap();
+        cluster.runFor(Duration.ofSeconds(2));
+        leader = cluster.findLeader().orElseThrow();
+    }
+
+    @Test
+    void retryIsNotLoggedAgainAfterThousandsOfOtherClients() {
+        LeaderSession client = new LeaderSession();
+        LeaderSession[] others = {new LeaderSession(), new LeaderSession()};
+        int clientCount = 4200;
+        long startPosition = cluster.getModel().getPosition();
+        cluster.getReplicas().forEach(replica -> replica.getProcess().stallThreads("log", 500_000_000));
+
+        var unusedOriginal = client.submitCommand(1, 1);
+        cluster.runFor(Duration.ofMillis(10));
+        for (int clientId = 2; clientId <= clientCount; clientId++) {
+            var unused = others[clientId % others.length].submitCommand(clientId, 1);
+        }
+        cluster.runFor(Duration.ofMillis(300));
+        assertThat(cluster.getModel().getPosition()).isEqualTo(startPosition);
+        cluster.awaitResult(client.submitCommand(1, 2));
+
+        assertThat(cluster.getModel().getPosition()).isEqualTo(startPosition + clientCount);
+    }
+
+    @Test
+    void unnumberedAttemptDoesNotWaitForAnIndexThatALaterTermHasTruncated() {
+        LeaderSession client = new LeaderSession();
+        cluster.getNetwork()
+                .setPartition((sender, recipient) -> sender.equals(leader.getHost())
+                        && cluster.getReplicas().stream()
+                                .anyMatch(replica -> replica.getHost().equals(recipient)));
+        for (int clientId = 50; clientId >= 1; clientId--) {
+            var unused = client.submitCommand(clientId, Request.Submit.UNNUMBERED_ATTEMPT);
+            cluster.runFor(Duration.ofMillis(1));
+        }
+        cluster.awaitResult(client.submitCommand(1, Request.Submit.UNNUMBERED_ATTEMPT));
+        cluster.getNetwork().healPartition();
+        cluster.runFor(Duration.ofSeconds(2));
+        cluster.awaitResult(cluster.startClient(ClientSettings.DEFAULT)
+                .callAsOperator(operator -> operator.transferLeadership(leader.getId())));
+
+        CompletableFuture<Response> retry = new LeaderSession().submitCommand(1, Request.Submit.UNNUMBERED_ATTEMPT);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(retry)
+                .isCompletedWithValueMatching(response -> response instanceof Response.Results results
+                        && Result.decode(new ByteReader(results.results())).isSuccess());
+    }
+
+    private final class LeaderSession {
+        private final SimulatedProcess process =
+                cluster.startClient(ClientSettings.DEFAULT).getProcess();
+        private final EventLoop loop = process.startEventLoop("session", 0);
+        private final Dialer dialer = new Dialer(process, cluster.createConfig(SimulatedCluster.CLIENT_PRINCIPAL));
+        private final long term = leader.getLeaderTerm();
+        private final RequestConnection connection = cluster.awaitResult(CompletableFuture.supplyAsync(
+                () -> new RequestConnection(dialer, loop, leader.getId(), Purpose.SESSION, null), loop));
+
+        /** Submits the first command of {@code clientId}. It has no identity, so only its number reveals a retry. */
+        CompletableFuture<Response> submitCommand(long clientId, long attempt) {
+            Request request = new Request.Submit(
+                    term, attempt, Watermark.NONE, new ClientSequence(clientId, 0, 0), new AdvanceLogTime().toBytes());
+            CompletableFuture<Response> response = new CompletableFuture<>();
+            loop.execute(() -> connection.send(request, response::complete));
+            return response;
+        }
+    }
+}
