@@ -19,9 +19,9 @@ final class ColumnSelection {
      * @param name the column's name that was matched, which decides whether it holds IDs or names
      * @param constant the value of every row, if {@code index} is absent and the user stated one
      */
-    record Source(int index, String name, @Nullable String constant, int synonymIndex) {
+    record Source(int index, String name, @Nullable String constant, List<Integer> synonymIndexes) {
         Source(int index, String name) {
-            this(index, name, null, Header.ABSENT);
+            this(index, name, null, List.of());
         }
     }
 
@@ -56,7 +56,7 @@ final class ColumnSelection {
                         + "; to replace that column, add --ignore-column " + quoteName(source.index()));
             }
             usedOverrides.add(constant.getKey());
-            return new Source(Header.ABSENT, constant.getKey(), constant.getValue(), Header.ABSENT);
+            return new Source(Header.ABSENT, constant.getKey(), constant.getValue(), List.of());
         }
         if (source.index() != Header.ABSENT) {
             selectIndex(source.index(), column.type());
@@ -119,7 +119,10 @@ final class ColumnSelection {
         }
         checkUnique(indexes[0], header.normalizedNames(), column.type());
         return new Source(
-                indexes[0], header.names().get(indexes[0]), null, indexes.length > 1 ? indexes[1] : Header.ABSENT);
+                indexes[0],
+                header.names().get(indexes[0]),
+                null,
+                IntStream.of(indexes).skip(1).boxed().toList());
     }
 
     private String readFirstValue(int index) {

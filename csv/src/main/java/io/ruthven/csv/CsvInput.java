@@ -174,6 +174,11 @@ public final class CsvInput implements AutoCloseable {
         return header.names();
     }
 
+    /** Returns the fields that {@link #addIgnoredFieldCheck} covers, once the first row has been read. */
+    public List<CsvField> getIgnoredFields() {
+        return ignoredFields;
+    }
+
     /** Returns the quoted header of a column with one of {@code normalizedNames} that is not read and differs from {@code field}. */
     public Optional<String> findDifferingColumn(CsvField field, Set<String> normalizedNames) {
         return selection
@@ -295,11 +300,13 @@ public final class CsvInput implements AutoCloseable {
     }
 
     private CsvField createField(ColumnSelection.Source source, CsvColumn.Type type) {
-        return new CsvField(
-                this,
-                source,
-                type,
-                source.synonymIndex() == Header.ABSENT ? null : createField(source.synonymIndex(), type));
+        CsvField synonym = null;
+        for (int i = source.synonymIndexes().size() - 1; i >= 0; i--) {
+            int index = source.synonymIndexes().get(i);
+            synonym = new CsvField(
+                    this, new ColumnSelection.Source(index, header.names().get(index)), type, synonym);
+        }
+        return new CsvField(this, source, type, synonym);
     }
 
     /** Indexed loops, because an iterator per row would be the reader's only allocation. */

@@ -23,7 +23,7 @@ public interface InputField {
         return KeyKind.classifyHeader(getNormalizedName());
     }
 
-    /** Returns the field under a second name of the same column, such as {@code symbol} beside {@code instrument_id}. */
+    /** Returns the field under a second name of the same column, such as {@code symbol} beside {@code instrument_id}. Its own synonym is the third. */
     @Nullable
     InputField getSynonym();
 

@@ -93,6 +93,7 @@ class BrokerFileTest {
             fill_id,symbol,qty,price,action,original_fill_id,Cancel Status / a,ACME,5,1,new,, / b,ACME,-7,1,new,,N / x,ACME,5,1,cancel,a,Confirmed | | 1 -7 7
             fill_id,symbol,qty,price,action,original_fill_id,Status / a,ACME,-5,1,new,,Cancelled / x,ACME,-3,1,correct,a,Cancel/Replace | | 1 -3 3
             fill_id,symbol,qty,price,action,original_fill_id,ExecType / a,ACME,-5,1,new,,F / x,ACME,-3,1,correct,a,G / b,ACME,9,1,new,,F / y,ACME,9,1,cancel,b,H | | 1 -3 3
+            fill_id,symbol,qty,price,Orig Exec ID,OrigClOrdID,Original Date / a,ACME,-1,1,a,o1,2026-03-01 / b,ACME,-2,1,0,o2, | | 1 -3 3
             fill_id,symbol,qty,price,action,original_fill_id,Status / a,ACME,5,1,,,Cancelled / b,ACME,-7,1,,,Filled / x,ACME,5,1,cancel,a,Cancelled | | 1 -7 7
             Exec ID,Trade ID,symbol,qty,price,action,Exec Ref ID,Orig Trade ID / 1,2,ACME,-5,1,new,, / 3,4,ACME,-3,1,correct,1,2 | | 1 -3 3
             ExecID,TradeID,symbol,qty,price,action,OrigTradeID / 1,2,ACME,-5,1,new, / 3,4,ACME,-3,1,correct,2 | --column fill_id=TradeID | 1 -3 3
@@ -190,6 +191,10 @@ class BrokerFileTest {
             Exec ID,Trade ID,symbol,qty,price,action,Orig Trade ID / 1,2,ACME,-5,1,new, / 2,3,ACME,4,1,new, / 3,4,ACME,-3,1,correct,2 | | --ignore-column 'Trade ID'
             fill_id,Exec ID,symbol,qty,price,action,Exec Ref ID / 1,2,ACME,-5,1,new, / 3,4,ACME,-3,1,correct,2 | | --ignore-column 'Exec ID'
             Trade ID,symbol,qty,price,action,Exec Ref ID,Orig Trade ID / 1,ACME,-5,1,new,, / 3,ACME,-3,1,correct,2,1 | | --ignore-column 'Orig Trade ID'
+            fill_id,symbol,qty,price,action,original_fill_id,Original Date / a,ACME,-5,1,new,, / x,ACME,-3,1,correct,a,2026-03-01 | | --column original_trade_date='Original Date'
+            fill_id,symbol,qty,price,Orig Exec ID / a,ACME,-5,1, / x,ACME,-3,1,a | | --column original_fill_id='Orig Exec ID'
+            fill_id,symbol,quantity,Qty,Shares,price / a,ACME,-5,-5,-7,1 | | this contradicts quantity -5
+            fill_id,instrument_id,symbol,ticker,qty,price / a,2,,ACME,-5,1 | | also names 'ACME'
             fill_id,symbol,qty,price / Undefined,ACME,1,1 | | marks a missing value
             """)
     void refusesWhatItCouldMisread(String lines, String options, String expectedMessage) {
@@ -358,6 +363,27 @@ class BrokerFileTest {
                                 .formatted(accountId))
                 .assertExitStatus(1);
         assertThat(readRows()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            symbol,cash,Quantity,Short Quantity / ACME,30,0,300 |
+            symbol,cash,Quantity,Qty Short / ACME,30,300,300 |
+            symbol,cash,Quantity,Long,Short / ACME,30,500,500,300 |
+            symbol,cash,Quantity,Long,Short / ACME,30,200,500,300 | 1 200 30
+            symbol,cash,Quantity,Short Quantity / ACME,30,-300,300 | 1 -300 30
+            symbol,cash,Quantity,Short / ACME,30,-300,1 | 1 -300 30
+            """)
+    void openingIncludesItsShortQuantityOrIsRefused(String lines, String expectedRows) {
+        CommandResult result =
+                loadLines("positions", lines, "--trade-date", "2026-03-02", "--value", "account_id=" + accountId);
+
+        if (expectedRows == null) {
+            assertThat(result.assertExitStatus(2).err()).contains("seems to hold a short quantity");
+        } else {
+            result.assertExitStatus(0);
+            assertThat(readRows()).isEqualTo(expectedRows);
+        }
     }
 
     @Test

@@ -83,7 +83,7 @@ final class CancelMarkers {
             return false;
         }
         if (flagHeaders.get(field.getIndex())) {
-            return !FALSE_FLAG.matcher(field.getText()).matches();
+            return !isUnset(field);
         }
         for (int i = 0; i < words.size(); i++) {
             if (codesByColumn.get(field.getIndex()).contains(words.get(i))
@@ -105,6 +105,10 @@ final class CancelMarkers {
     /** Returns whether the value says that its row has no effect, as "Busted" does and "Cancel/Replace" does not. */
     static boolean isVoid(CsvField field) {
         return field.getWords().stream().anyMatch(VOID_KEYWORDS::contains) && !isReplacement(field);
+    }
+
+    static boolean isUnset(CsvField field) {
+        return FALSE_FLAG.matcher(field.getText()).matches();
     }
 
     static boolean isReplacement(CsvField field) {

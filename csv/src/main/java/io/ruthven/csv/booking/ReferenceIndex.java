@@ -173,10 +173,10 @@ public final class ReferenceIndex {
     private int resolveField(InputField field) {
         try {
             InputField synonym = field.getSynonym();
-            if (synonym == null || synonym.isEmpty()) {
+            if (synonym == null || !isStated(synonym)) {
                 return findId(field, field.hasExactIds());
             }
-            return field.isEmpty() ? findId(synonym) : findIdNamedTwice(field, synonym.getText());
+            return field.isEmpty() ? findId(synonym) : findIdNamedTwice(field);
         } catch (IllegalArgumentException e) {
             throw field.createError(String.valueOf(e.getMessage()));
         }
@@ -222,7 +222,7 @@ public final class ReferenceIndex {
     /** Returns whether the row has an ID or a name for {@code field}. */
     static boolean isStated(InputField field) {
         InputField synonym = field.getSynonym();
-        return !field.isEmpty() || (synonym != null && !synonym.isEmpty());
+        return !field.isEmpty() || (synonym != null && isStated(synonym));
     }
 
     private int findId(InputField field, boolean isExactId) {
@@ -280,14 +280,23 @@ public final class ReferenceIndex {
     }
 
     /** A name beside an ID may be outdated or the broker's own, but must not belong to another entry. */
-    private int findIdNamedTwice(InputField field, String name) {
+    private int findIdNamedTwice(InputField field) {
         Entry entry = allEntries.get().findEntry(findId(field, true));
-        if (entry != null && entry.name().equalsIgnoreCase(name)) {
-            return entry.id();
+        int confirmedId = UNKNOWN;
+        for (InputField synonym = field.getSynonym(); synonym != null; synonym = synonym.getSynonym()) {
+            if (synonym.isEmpty()) {
+                continue;
+            }
+            String name = synonym.getText();
+            if (entry != null && entry.name().equalsIgnoreCase(name)) {
+                confirmedId = entry.id();
+            } else if (findIdByName(name) != UNKNOWN) {
+                throw field.createError(
+                        "the row also names '" + name + "', which is " + kind + " " + findIdByName(name));
+            }
         }
-        int idOfName = findIdByName(name);
-        if (idOfName != UNKNOWN) {
-            throw field.createError("the row also names '" + name + "', which is " + kind + " " + idOfName);
+        if (confirmedId != UNKNOWN) {
+            return confirmedId;
         }
         return findId(field, field.hasExactIds());
     }

@@ -90,6 +90,9 @@ public final class SideCheck {
                 throw quantity.createError("expected a number of units, not an amount of money");
             }
         });
+        if (quantities == Quantities.POSITIONS) {
+            ShortQuantityCheck.checkShortQuantities(input, quantity);
+        }
         input.addIgnoredFieldCheck(new SideCheck(input, quantity, quantities)::checkField);
     }
 

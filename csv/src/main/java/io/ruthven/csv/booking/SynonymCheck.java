@@ -29,21 +29,20 @@ public final class SynonymCheck {
 
     /** Beside "fill price" and "filled quantity", "price" and "quantity" are those of the order. */
     static void checkAmount(InputField field) {
-        InputField synonym = field.getSynonym();
-        if (synonym != null
-                && !synonym.isEmpty()
-                && !field.isEmpty()
-                && synonym.getDecimal().compareTo(field.getDecimal()) != 0) {
-            throw synonym.createError("this contradicts " + field.getNormalizedName() + " " + field.getText()
-                    + "; select one of the two with --column");
+        for (InputField synonym = field.getSynonym(); synonym != null; synonym = synonym.getSynonym()) {
+            if (!synonym.isEmpty() && !field.isEmpty() && synonym.getDecimal().compareTo(field.getDecimal()) != 0) {
+                throw synonym.createError("this contradicts " + field.getNormalizedName() + " " + field.getText()
+                        + "; select one of the two with --column");
+            }
         }
     }
 
     private static void checkStated(CsvField field) {
-        CsvField synonym = field.getSynonym();
-        if (synonym != null && !synonym.isEmpty() && field.isEmpty()) {
-            throw synonym.createError("the column " + field.getQuotedHeader()
-                    + " is read instead of this one, and is empty; select one of the two with --column");
+        for (CsvField synonym = field.getSynonym(); synonym != null; synonym = synonym.getSynonym()) {
+            if (!synonym.isEmpty() && field.isEmpty()) {
+                throw synonym.createError("the column " + field.getQuotedHeader()
+                        + " is read instead of this one, and is empty; select one of the two with --column");
+            }
         }
     }
 
