@@ -23,7 +23,11 @@ first. That loses nothing: a logged command between them either has a retained r
 **Not fixed.** A command that is not a booking is evaluated again if more than 65,536 further clients leave tombstones before its retry.
 Nothing ever closes such a command, so an exact answer needs unbounded memory, which any reader could fill.
 
-The copy of a fill in flight is still `out_of_order` if the original is rejected against expectation: by an overflow, or by an opening,
-split or retirement in flight. The answer is true, and a resubmission gets the rejection. Two fixes were designed and dropped. An inherited
+The copy of a fill in flight is still `out_of_order` if the original is rejected against expectation: by an overflow
+of its row, which no stage before apply knows. The answer is true, and a resubmission gets the rejection. Two fixes were designed and dropped. An inherited
 rejection is in no log, so a retry of that attempt could apply. Holding each copy until its original has applied adds a commit to the
 latency of every redundant gateway. `CopyScenarioTest` shows it.
+
+**An opening, split or retirement in flight** had the same effect, and is fixed. At admission, the leader knows whether a back-office booking was unapplied when a
+batch was prepared. Such a batch now answers no copy: its copies become ordinary commands, as those of a refused batch already did, and the log decides them.
+`copyOfAFillThatAConcurrentOpeningRejectsIsRejected` failed before. While back-office bookings are in flight, copies are parsed on the sequencer and logged; not measured.

@@ -23,3 +23,18 @@ reported only a cancel that its own run applied. It now also reports a duplicate
 costs a write of 8 bytes to a temporary file per duplicate. An array would have grown with the input.
 
 The case `csv/cancel-and-rebook` showed the same fault now and then.
+
+## Another client's cancel
+
+A model tester of the booking rules submitted a new fill and then a resend, while a second client cancelled the resent fill. Although the new fill followed the
+cancel in the log, the resend lacked the reason `cancelled` in 150 of 170 such cases. Status, position and rows were right.
+
+**Fix.** A lookup is also outdated if its connection had any logged command unapplied, and any connection an amendment. Without the first condition, the
+filter's false positives would log part of every replay, each with a disk read during apply. The two `resend...PreviousFill` tests of `CopyScenarioTest` failed before.
+
+**Cost.** Under both conditions each repeat is decoded on the sequencer, and repeated amendments and conflicts are logged; not measured.
+
+**Still open** for a resend that `CopyFilter` has removed before the cancel is admitted
+(`simultaneousCopyReportsACancelThatPrecedesItsClientsPreviousFill`). Restoring copies works only before a frame's first batch is queued. Failing the frame
+later would make redundant gateways retry at every quick cancel, and give HTTP a 503 without a fault. Changing the reason afterwards would report a cancel
+that follows the client's next fill. None of the three was built.

@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.client.ClientSettings;
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Adjustment;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.PutAccount;
+import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
@@ -66,7 +70,6 @@ class CopyScenarioTest extends ThreeReplicaFixture {
     }
 
     @Test
-    @Tag("known-issue")
     void copyOfAFillThatAConcurrentOpeningRejectsIsRejected() {
         scenario.submitCommand(new PutAccount(new Account(999, "opened-tomorrow", "")));
         FillId id = fills.get(3).id();
@@ -85,9 +88,7 @@ class CopyScenarioTest extends ThreeReplicaFixture {
 
         assertThat(cluster.awaitResult(originals.get(3)).reason()).isEqualTo(Reason.ROW_HAS_BALANCE);
         Result copyResult = cluster.awaitResult(copies.get(3));
-        assertThatThrownBy(() -> assertThat(copyResult).isEqualTo(Result.ofRejected(Reason.ROW_HAS_BALANCE)))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining(Result.ofUnknown(Reason.OUT_OF_ORDER).toString());
+        assertThat(copyResult).isEqualTo(Result.ofRejected(Reason.ROW_HAS_BALANCE));
         assertThat(cluster.awaitResult(copies.get(4)).position())
                 .isEqualTo(cluster.awaitResult(originals.get(4)).position());
         assertThat(cluster.awaitResult(dropCopy.submitCommand(fills.get(3))).reason())
@@ -95,7 +96,34 @@ class CopyScenarioTest extends ThreeReplicaFixture {
     }
 
     @Test
+    void copiesAreRemovedAgainOnceABackOfficeBookingHasApplied() {
+        FillId id = FillId.ofBackOffice(fills.get(0).id().tradeDate(), "fee");
+        scenario.submitCommand(new Adjustment(id, 1, 1, BigDecimal.ZERO, BigDecimal.ONE, "fee"));
+
+        copiesOfFillsInFlightAreNotLogged();
+    }
+
+    @Test
     @Tag("known-issue")
+    void copyOfAFillThatOverflowsItsRowIsRejected() {
+        scenario.submitCommand(new PutInstrument(new Instrument(999, "WHOLE", "USD", BigDecimal.ONE, 0, 0)));
+        BigDecimal quantity = BigDecimal.valueOf(Long.MAX_VALUE / 2 + 1);
+        scenario.submitCommand(Fill.of(scenario.createFill().id(), 1, 999, quantity, BigDecimal.ONE));
+        fills.set(3, Fill.of(fills.get(3).id(), 1, 999, quantity, BigDecimal.ONE));
+        List<CompletableFuture<Result>> originals = submitWithoutCommit(fills);
+        List<CompletableFuture<Result>> copies = submitCommands(dropCopy, fills);
+        resumeCommits();
+
+        Result expected = Result.ofRejected(Reason.OVERFLOW);
+        assertThat(cluster.awaitResult(originals.get(3))).isEqualTo(expected);
+        Result copyResult = cluster.awaitResult(copies.get(3));
+        assertThatThrownBy(() -> assertThat(copyResult).isEqualTo(expected))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining(Result.ofUnknown(Reason.OUT_OF_ORDER).toString());
+        assertThat(cluster.awaitResult(dropCopy.submitCommand(fills.get(3)))).isEqualTo(expected);
+    }
+
+    @Test
     void resendReportsACancelThatPrecedesItsClientsPreviousFill() {
         Fill fill = scenario.commitFills(1).get(0);
         submitWithoutCommit(
@@ -104,7 +132,43 @@ class CopyScenarioTest extends ThreeReplicaFixture {
         resumeCommits();
         Result resend = cluster.awaitResult(calls.get(1));
 
-        assertThatThrownBy(() -> assertThat(resend.reason()).isEqualTo(Reason.CANCELLED))
+        assertThat(resend.reason()).isEqualTo(Reason.CANCELLED);
+    }
+
+    @Test
+    void resendOfACorrectedFillReportsACancelThatPrecedesItsClientsPreviousFill() {
+        Fill fill = scenario.commitFills(1).get(0);
+        FillId correctionId = new FillId(fill.id().tradeDate(), fill.id().source(), "correction");
+        scenario.submitCommand(new Correction(correctionId, fill.id(), fill.execution()));
+        submitWithoutCommit(List.of(createCancel(fill)));
+        List<CompletableFuture<Result>> calls = submitCommands(dropCopy, List.of(scenario.createFill(), fill));
+        resumeCommits();
+
+        assertThat(cluster.awaitResult(calls.get(1)).reason()).isEqualTo(Reason.CANCELLED);
+    }
+
+    /** The resend counts as a copy before the cancel arrives, and then waits behind its client's backlog. */
+    @Test
+    @Tag("known-issue")
+    void simultaneousCopyReportsACancelThatPrecedesItsClientsPreviousFill() {
+        List<Reason> reasons = new ArrayList<>();
+        for (int round = 0; round < 10 && !reasons.contains(Reason.NONE); round++) {
+            List<Fill> originals = createFills(10);
+            awaitResults(submitCommands(scenario.client, originals));
+            List<Fill> resent = new ArrayList<>(createFills(1000));
+            resent.add(originals.get(0));
+            List<CompletableFuture<Result>> calls = submitCommands(dropCopy, resent);
+            cluster.runFor(Duration.ofNanos(round * 100_000L));
+            FillId id = originals.get(0).id();
+            Result cancel = cluster.awaitResult(scenario.client.submitCommand(
+                    new Cancel(new FillId(id.tradeDate(), id.source(), "cancel-" + round), id)));
+            List<Result> results = awaitResults(calls);
+            if (results.get(999).position() > cancel.position()) {
+                reasons.add(results.get(1000).reason());
+            }
+        }
+
+        assertThatThrownBy(() -> assertThat(reasons).containsOnly(Reason.CANCELLED))
                 .isInstanceOf(AssertionError.class)
                 .hasMessageContaining("NONE");
     }

@@ -33,6 +33,8 @@ public final class CopyTable {
     private volatile long activeUntilPosition;
     private volatile long epoch = 1;
     private long minValidEpoch;
+    private int undecidedBackOfficeBatchCount;
+    private long backOfficePosition;
 
     /** Returns the filter for one session loop. */
     public CopyFilter createFilter() {
@@ -66,6 +68,23 @@ public final class CopyTable {
     /** Reports that admitted batches may never be decided. Runs on the sequencer. */
     public void abandonBatches() {
         minValidEpoch = startEpoch();
+        undecidedBackOfficeBatchCount = 0;
+    }
+
+    /** Reports that a batch with a back-office booking enters the open log entry. Runs on the sequencer. */
+    public void admitBackOfficeBatch() {
+        undecidedBackOfficeBatchCount++;
+    }
+
+    /** Reports that such a batch has applied at or below {@code position}. Runs on the sequencer. */
+    public void completeBackOfficeBatch(long position) {
+        undecidedBackOfficeBatchCount--;
+        backOfficePosition = position;
+    }
+
+    /** Returns whether a back-office booking may reject a fill that was valid at {@code position}. Runs on the sequencer. */
+    public boolean hasBackOfficeBookingAfter(long position) {
+        return undecidedBackOfficeBatchCount > 0 || position < backOfficePosition;
     }
 
     /** Returns whether an original of {@code copies} may have been abandoned. Runs on the sequencer. */

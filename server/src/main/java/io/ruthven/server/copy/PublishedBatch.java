@@ -44,7 +44,7 @@ public final class PublishedBatch {
         Arrays.fill(states, UNUSABLE);
     }
 
-    /** Reports that the batch does not enter the log. Runs on the sequencer. */
+    /** Reports that the batch answers no copy, so that its copies become ordinary commands. Runs on the sequencer. */
     public void markRefused() {
         epoch = REFUSED;
     }

@@ -13,24 +13,26 @@ import java.util.Objects;
  * lack earlier commands of its connection. If one of those could change the result, the repeat is logged instead.
  */
 final class EarlyResultGuard {
-    private static final long NO_ENTRY = -1;
-
-    /** The number of the last entry with a command of this connection other than fills, until it is decided. */
-    private long undecidedEntryNumber = NO_ENTRY;
-
-    /** A lookup below this log position may have missed a decided command other than fills. */
-    private long minLookupPosition;
+    private final UnappliedCommands loggedCommands = new UnappliedCommands();
+    private final UnappliedCommands commandsOtherThanFills = new UnappliedCommands();
 
     /** Runs directly before {@code commands} are logged. Their lookups included {@code lookupPosition}. */
     void discardOutdatedResults(
             PreparedBatch commands, long entryNumber, long lookupPosition, RecentAmendments amendments) {
+        int firstLoggedIndex = 0;
+        while (firstLoggedIndex < commands.getCommandCount() && commands.hasEarlyResult(firstLoggedIndex)) {
+            firstLoggedIndex++;
+        }
         for (int index = commands.findSingleApplyCommand(0);
                 index < commands.getCommandCount();
                 index = commands.findSingleApplyCommand(index + 1)) {
-            boolean isLookupOutdated = undecidedEntryNumber != NO_ENTRY || lookupPosition < minLookupPosition;
+            // A logged fill orders the repeat after the amendments of other connections that precede that fill.
+            boolean isLookupOutdated = commandsOtherThanFills.mayBeMissedAt(lookupPosition)
+                    || ((firstLoggedIndex < index || loggedCommands.mayBeMissedAt(lookupPosition))
+                            && amendments.mayBeMissedAt(lookupPosition));
             if (!commands.hasEarlyResult(index)) {
                 if (!commands.hasOnlyFills(index)) {
-                    undecidedEntryNumber = entryNumber;
+                    commandsOtherThanFills.recordAdmission(entryNumber);
                     amendments.addCommand(commands.getCommand(index), entryNumber);
                 }
             } else if (commands.isUnamendedDuplicate(index)) {
@@ -42,7 +44,7 @@ final class EarlyResultGuard {
                 Result result = Objects.requireNonNull(commands.getResult(index));
                 if (!commands.hasOnlyFills(index)) {
                     // An earlier attempt may have applied this command after the lookups of the following ones.
-                    minLookupPosition = Math.max(minLookupPosition, result.position());
+                    commandsOtherThanFills.recordPosition(result.position());
                 }
                 // A fill suffices to end a pending state, or to change the conflict of a group.
                 if (isLookupOutdated
@@ -52,14 +54,15 @@ final class EarlyResultGuard {
                 }
             }
         }
+        if (firstLoggedIndex < commands.getCommandCount()) {
+            loggedCommands.recordAdmission(entryNumber);
+        }
     }
 
     /** Reports that the entries through {@code entryNumber} have applied at or below {@code position}. */
     void recordDecision(long entryNumber, long position) {
-        if (undecidedEntryNumber != NO_ENTRY && entryNumber >= undecidedEntryNumber) {
-            undecidedEntryNumber = NO_ENTRY;
-            minLookupPosition = position;
-        }
+        loggedCommands.recordDecision(entryNumber, position);
+        commandsOtherThanFills.recordDecision(entryNumber, position);
     }
 
     private static boolean isRepeatedBooking(PreparedBatch commands, int index) {

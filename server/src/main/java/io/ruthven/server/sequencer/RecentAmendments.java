@@ -14,6 +14,7 @@ final class RecentAmendments {
     private static final int GENERATION_SIZE = 1 << 14;
     private static final long UNDECIDED = Long.MAX_VALUE;
 
+    private final UnappliedCommands unapplied = new UnappliedCommands();
     private BitSet current = new BitSet();
     private BitSet previous = new BitSet();
     private int currentCount;
@@ -31,6 +32,7 @@ final class RecentAmendments {
         if (command instanceof Group group) {
             group.members().forEach(member -> addCommand(member, entryNumber));
         } else if (command instanceof Amendment amendment) {
+            unapplied.recordAdmission(entryNumber);
             current.set(computeBitIndex(amendment.originalId()));
             if (++currentCount >= GENERATION_SIZE && previousPosition != UNDECIDED) {
                 startGeneration(entryNumber);
@@ -40,9 +42,15 @@ final class RecentAmendments {
 
     /** Reports that the entries through {@code entryNumber} have applied at or below {@code position}. */
     void recordDecision(long entryNumber, long position) {
+        unapplied.recordDecision(entryNumber, position);
         if (previousPosition == UNDECIDED && entryNumber >= previousEntryNumber) {
             previousPosition = position;
         }
+    }
+
+    /** Returns whether an amendment of any fill is undecided, or may be above {@code position}. */
+    boolean mayBeMissedAt(long position) {
+        return unapplied.mayBeMissedAt(position);
     }
 
     /** Returns false only for a fill that no amendment names which is undecided or above {@code position}. */

@@ -2,6 +2,7 @@ package io.ruthven.server.sequencer;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.BackOfficeBooking;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandPermissions;
@@ -64,6 +65,9 @@ final class SubmittedBatch {
     private int offset;
     private @Nullable PublishedBatch published;
 
+    /** Set from the admission of a back-office booking, whose decision that table awaits. */
+    private @Nullable CopyTable awaitingCopyTable;
+
     /** The position of the first logged command; 0 if no log entry has applied this batch. */
     private long firstPosition;
 
@@ -71,6 +75,7 @@ final class SubmittedBatch {
     private long loggedClientId;
     private boolean isLikelyReplay;
     private boolean addsData;
+    private boolean hasBackOfficeBooking;
     private boolean hasCut;
     private boolean hasPastCut;
     private boolean namesMarks;
@@ -124,6 +129,8 @@ final class SubmittedBatch {
             Reason reason = commands.validateCommand(index, permissions);
             if (type != null && reason == Reason.NONE) {
                 recordType(type);
+                hasBackOfficeBooking |= type.getCategory() != CommandType.Category.TRADE
+                        && commands.getCommand(index) instanceof BackOfficeBooking;
                 namesMarks |=
                         type.getCategory() != CommandType.Category.TRADE && namesMarks(commands.getCommand(index));
             } else {
@@ -155,6 +162,8 @@ final class SubmittedBatch {
         hasOnlyTrades = true;
         isLikelyReplay = false;
         addsData = false;
+        hasBackOfficeBooking = false;
+        awaitingCopyTable = null;
         hasCut = false;
         hasPastCut = false;
         namesMarks = false;
@@ -174,6 +183,15 @@ final class SubmittedBatch {
 
     /** Reports the batch to {@code copyTable} as it enters the open log entry. */
     void recordAdmission(CopyTable copyTable) {
+        if (hasBackOfficeBooking) {
+            awaitingCopyTable = copyTable;
+            copyTable.admitBackOfficeBatch();
+        }
+        if (published != null && copyTable.hasBackOfficeBookingAfter(getSubmission().lookupPosition)) {
+            // A copy cannot inherit a rejection, so the log must decide it.
+            published.markRefused();
+            published = null;
+        }
         copyTable.admitBatch(commands, published);
     }
 
@@ -450,6 +468,9 @@ final class SubmittedBatch {
 
     /** Reports the batch as decided, which answers its submission if it is the last. */
     void complete(Watermark applied, long nowNs, ReplicaListener listener) {
+        if (awaitingCopyTable != null) {
+            awaitingCopyTable.completeBackOfficeBatch(applied.position());
+        }
         int batchEligibleCount = commands.getCommandCount();
         for (int index = commands.findSingleApplyCommand(0);
                 index < commands.getCommandCount();
