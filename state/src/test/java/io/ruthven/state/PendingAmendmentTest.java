@@ -8,17 +8,22 @@ import static io.ruthven.state.Commands.createId;
 import static io.ruthven.state.Commands.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Correction;
+import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.Group;
+import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Trade;
 import java.math.BigDecimal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An amendment that precedes its fill has the effect that it would have had directly after the fill. */
@@ -153,6 +158,57 @@ class PendingAmendmentTest {
         state.applyCommand(PARTIAL_CANCEL);
 
         assertThat(state.getRows()).containsExactly(createRow(STOCK, followsCorrection ? "0" : "50", "0"));
+    }
+
+    @Test
+    void resentCorrectionCountsFromItsRejection() {
+        Execution execution = new Execution(9, STOCK, BigDecimal.valueOf(100), BigDecimal.ZERO, 0);
+        List<Command> file = List.of(
+                new Fill(FILL.id(), execution),
+                new Correction(
+                        CORRECTION.id(),
+                        FILL.id(),
+                        new Execution(9, STOCK, BigDecimal.valueOf(50), BigDecimal.ZERO, 0)),
+                PARTIAL_CANCEL);
+        file.forEach(state::applyCommand);
+        state.requireApplied(new PutAccount(new Account(9, "late", "")));
+        state.restartMachine(1);
+        assertThat(file.stream().map(state::applyCommand)).allMatch(Result::isSuccess);
+        assertThat(state.getNonZeroRows()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rejectedAmendmentsKeepTheOrderInWhichTheyWereFirstSent(boolean isCorrectionFirst) {
+        Fill invalid = createFill("b", "0", "0");
+        state.requireApplied(FILL);
+        state.requireRejected(Group.of(invalid, isCorrectionFirst ? CORRECTION : PARTIAL_CANCEL), Reason.ZERO_QUANTITY);
+        state.requireRejected(Group.of(invalid, isCorrectionFirst ? PARTIAL_CANCEL : CORRECTION), Reason.ZERO_QUANTITY);
+        state.requireApplied(CORRECTION);
+        state.applyCommand(PARTIAL_CANCEL);
+        assertThat(state.getRows()).containsExactly(createRow(STOCK, isCorrectionFirst ? "0" : "50", "0"));
+    }
+
+    /** That history may be archived or deleted. */
+    @ParameterizedTest
+    @CsvSource({"cancel, 50", "correction and cancel, 0", "cancel and correction, 50", "group, 50"})
+    void pendingAmendmentsOfAClosedDateApplyWithoutItsHistory(String earlyCommands, String expectedQuantity) {
+        Fill fill = createFill(createId(1, "a"), STOCK, "100", "0");
+        Cancel cancel = PARTIAL_CANCEL.withIds(PARTIAL_CANCEL.id(), fill.id());
+        Correction correction = new Correction(CORRECTION.id(), fill.id(), CORRECTION.execution());
+        state.requireApplied(
+                switch (earlyCommands) {
+                    case "cancel" -> new Command[] {cancel};
+                    case "correction and cancel" -> new Command[] {correction, cancel};
+                    case "cancel and correction" -> new Command[] {cancel, correction};
+                    default -> new Command[] {Group.of(cancel, correction)};
+                });
+        state.closeDatesBefore(1);
+        state.replaceCursors(() -> {
+            throw new AssertionError("apply opened a cursor");
+        });
+        state.requireApplied(fill, new Correction(createId(1, "d"), fill.id(), CORRECTION.execution()));
+        assertThat(state.getRows()).containsExactly(createRow(STOCK, expectedQuantity, "0"));
     }
 
     private static Cancel createQuantityCancel(String originalText) {

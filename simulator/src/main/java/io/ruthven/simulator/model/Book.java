@@ -46,6 +46,9 @@ final class Book {
     final Map<FillId, Booked> booked = new HashMap<>();
     final Set<FillId> reversedIds = new HashSet<>();
 
+    /** From version 3 on, the position of the first rejection of each correction, and of each cancel with a quantity. */
+    final Map<FillId, Long> rejectionPositions = new HashMap<>();
+
     /** The splits and expiries that the rules of version 2 know, in log order. */
     final List<Booked> actions = new ArrayList<>();
 
@@ -53,6 +56,7 @@ final class Book {
     final NavigableMap<LocalDate, Long> firstPositions = new TreeMap<>();
     final Map<LocalDate, Long> lastPositions = new HashMap<>();
     LocalDate firstOpenDate = LocalDate.EPOCH;
+    long closurePosition;
     long position;
 
     private final Map<Row, List<Change>> changesByRow = new TreeMap<>(Row.KEY_ORDER);

@@ -1,6 +1,8 @@
 package io.ruthven.simulator.model;
 
 import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.CommandType;
+import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
@@ -56,6 +58,10 @@ final class BookingModel {
         } catch (Book.RejectionException | ArithmeticException rejection) {
             bookings.forEach(booking -> book.booked.remove(booking.id()));
             book.clearStagedChanges();
+            bookings.stream()
+                    .filter(booking -> book.isAtLeastVersion3()
+                            && (booking instanceof Correction || booking.getType() == CommandType.QUANTITY_CANCEL))
+                    .forEach(booking -> book.rejectionPositions.putIfAbsent(booking.id(), book.position));
             return ReferenceModel.REJECTED;
         }
         chains = stagedChains;

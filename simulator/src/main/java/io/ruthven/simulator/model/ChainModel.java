@@ -34,6 +34,9 @@ final class ChainModel {
     private final List<Amendment> attached = new ArrayList<>();
     private final List<Amendment> pending = new ArrayList<>();
 
+    /** The amendments that were pending before the current command. */
+    private final List<Amendment> initiallyPending = new ArrayList<>();
+
     /** The amendments that were attached under version 1. */
     private final Set<FillId> version1Ids = new HashSet<>();
 
@@ -56,6 +59,7 @@ final class ChainModel {
         ChainModel copy = new ChainModel(book);
         copy.attached.addAll(attached);
         copy.pending.addAll(pending);
+        copy.initiallyPending.addAll(pending);
         copy.version1Ids.addAll(version1Ids);
         copy.version3Ids.addAll(version3Ids);
         copy.waitingIds.addAll(waitingIds);
@@ -275,9 +279,8 @@ final class ChainModel {
                         seenCorrections.getOrDefault(fill, List.of()).stream())
                 .toList();
         List<Correction> preceding = candidates.stream()
-                .filter(correction -> !pending.contains(cancel)
-                        || cancel.originalId().equals(correction.id())
-                        || (!book.isClosed(correction.id()) && getPosition(correction) < getPosition(cancel)))
+                .filter(correction -> cancel.originalId().equals(correction.id())
+                        || getFirstPosition(correction) < getFirstPosition(cancel))
                 .toList();
         return candidates.stream()
                 .filter(correction -> matchesExecution(cancel, correction.execution()))
@@ -287,8 +290,13 @@ final class ChainModel {
                 .anyMatch(correction -> preceding.contains(correction) || matchesQuantity(cancel, fill.execution()));
     }
 
-    private long getPosition(Amendment amendment) {
-        return Objects.requireNonNull(book.booked.get(amendment.id())).position();
+    /** Of a closed date, the cluster knows only the positions of the pending amendments. */
+    private long getFirstPosition(Amendment amendment) {
+        long position = Objects.requireNonNull(book.booked.get(amendment.id())).position();
+        if (book.isClosed(amendment.id())) {
+            return initiallyPending.contains(amendment) ? position : book.closurePosition;
+        }
+        return book.rejectionPositions.getOrDefault(amendment.id(), position);
     }
 
     private static boolean matchesExecution(Cancel cancel, Execution execution) {

@@ -77,7 +77,6 @@ public final class ReferenceModel {
     private final NavigableMap<Long, Account> accountDefinitions = new TreeMap<>();
 
     private LocalDate firstUnarchivedDate = LocalDate.EPOCH;
-    private long closurePosition;
     private long lastVersion1Position;
     private long archivedPosition;
     private final RetentionModel retention = new RetentionModel();
@@ -438,14 +437,14 @@ public final class ReferenceModel {
 
     private Result freezeDates(LocalDate tradeDate) {
         if (!tradeDate.isAfter(book.firstOpenDate)) {
-            return Result.ofDuplicate(closurePosition);
+            return Result.ofDuplicate(book.closurePosition);
         }
         if (!endOfDayCuts.containsKey(tradeDate)) {
             return REJECTED;
         }
         book.firstOpenDate = tradeDate;
         limitArchivedPosition();
-        closurePosition = position;
+        book.closurePosition = position;
         return Result.ofApplied(position);
     }
 
@@ -460,7 +459,7 @@ public final class ReferenceModel {
         LocalDate endDate = Collections.max(List.of(firstUnarchivedDate, close.tradeDate()));
         Map<LocalDate, Long> lastPositions = new TreeMap<>(book.lastPositions).subMap(firstUnarchivedDate, endDate);
         if (!close.tradeDate().isAfter(book.firstOpenDate) && lastPositions.isEmpty()) {
-            return Result.ofDuplicate(closurePosition);
+            return Result.ofDuplicate(book.closurePosition);
         }
         boolean archived = lastPositions.values().stream().allMatch(last -> last <= close.archivedPosition());
         if (!archived || !endOfDayCuts.containsKey(close.tradeDate())) {
@@ -468,7 +467,7 @@ public final class ReferenceModel {
         }
         firstUnarchivedDate = endDate;
         book.firstOpenDate = Collections.max(List.of(book.firstOpenDate, close.tradeDate()));
-        closurePosition = position;
+        book.closurePosition = position;
         archivedPosition = Math.max(archivedPosition, close.archivedPosition());
         limitArchivedPosition();
         if (book.isVersion1()) {

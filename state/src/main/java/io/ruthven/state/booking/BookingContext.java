@@ -133,9 +133,12 @@ record BookingContext(
                 booking, isContinuation, getPosition(), catalogs.getLog().getTimestampMicros());
     }
 
+    boolean isClosed(FillId id) {
+        return catalogs.getClosedDates().isClosed(id.getEpochDay());
+    }
+
     void rejectIfClosed(FillId originalId) {
-        RejectionException.rejectIf(
-                catalogs.getClosedDates().isClosed(originalId.getEpochDay()), Reason.ORIGINAL_DATE_CLOSED);
+        RejectionException.rejectIf(isClosed(originalId), Reason.ORIGINAL_DATE_CLOSED);
     }
 
     /** Rejects a change of a row whose opening position already includes {@code epochDay}. */

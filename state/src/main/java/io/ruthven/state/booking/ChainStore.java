@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class ChainStore {
     static final int LINK_REVISION = 0;
 
-    /** This revision of a rejected cancel's identity holds the position of its first rejection. No chain reaches it. */
+    /** This revision of a rejected amendment's identity holds the position of its first rejection. No chain reaches it. */
     private static final int REJECTION_REVISION = Integer.MAX_VALUE;
 
     /** Where a fill (depth 0) or an attached amendment lies in its chain. */
@@ -81,15 +81,15 @@ final class ChainStore {
     }
 
     /** Writes at once, because the transaction is rejected. The identity stays free. */
-    void recordRejection(FillId cancelId, long position) {
-        if (findRejectionPosition(cancelId) == null) {
-            recorder.recordChain(cancelId, REJECTION_REVISION, writer -> writer.writeVarLong(position));
+    void recordRejection(FillId amendmentId, long position) {
+        if (findRejectionPosition(amendmentId) == null) {
+            recorder.recordChain(amendmentId, REJECTION_REVISION, writer -> writer.writeVarLong(position));
         }
     }
 
     @Nullable
-    Long findRejectionPosition(FillId cancelId) {
-        return recorder.findChain(cancelId, REJECTION_REVISION, ByteReader::readVarLong);
+    Long findRejectionPosition(FillId amendmentId) {
+        return recorder.findChain(amendmentId, REJECTION_REVISION, ByteReader::readVarLong);
     }
 
     void recordChanges() {

@@ -86,9 +86,7 @@ final class TradeRules {
             ChainStore.Link link =
                     booking instanceof Fill || booking instanceof Correction ? chains.findLink(booking.id()) : null;
             if (link != null
-                    && !context.catalogs()
-                            .getClosedDates()
-                            .isClosed(link.rootId().getEpochDay())
+                    && !context.isClosed(link.rootId())
                     && chains.getChain(link.rootId()).getContents() == null) {
                 reason = Reason.CANCELLED;
             }
@@ -167,11 +165,15 @@ final class TradeRules {
         rejectIfSuperseded(chain, chain.getContents());
     }
 
-    /** Lets a resend of each cancel with a quantity count from the current position. */
+    /** Lets a resend of each correction, and of each cancel with a quantity, count from the current position. */
     void recordRejection(List<? extends Booking> bookings) {
+        if (!context.isAtLeastVersion3()) {
+            return;
+        }
         for (Booking booking : bookings) {
-            if (booking instanceof Cancel cancel && cancel.quantity().signum() != 0) {
-                chains.recordRejection(cancel.id(), context.getPosition());
+            if (booking instanceof Correction
+                    || (booking instanceof Cancel cancel && cancel.quantity().signum() != 0)) {
+                chains.recordRejection(booking.id(), context.getPosition());
             }
         }
     }
@@ -302,28 +304,39 @@ final class TradeRules {
         return context.isAtLeastVersion3() ? chain.getTimeline(() -> RecordedSteps.readSteps(context, chain)) : null;
     }
 
-    /** A resend of a rejected cancel counts from that rejection. */
+    /** Compares the positions at which the two were first logged, and then their indexes in a group. */
     private boolean isLoggedBefore(Correction correction, Amendment cancel) {
-        Long cancelPosition = chains.findRejectionPosition(cancel.id());
-        if (cancelPosition == null) {
-            PendingAmendment logged = pending.findAmendment(cancel.id());
-            if (logged == null) {
-                return true;
-            }
-            cancelPosition = logged.position();
+        long correctionPosition = findFirstPosition(correction.id());
+        long cancelPosition = findFirstPosition(cancel.id());
+        if (correctionPosition != cancelPosition) {
+            return correctionPosition < cancelPosition;
         }
-        HistoryEntry entry =
-                context.catalogs().getClosedDates().isClosed(correction.id().getEpochDay())
-                        ? null
-                        : context.recorder().findBooking(correction.id());
-        if (entry != null && entry.position() < cancelPosition) {
-            return true;
+        if (context.isClosed(correction.id()) && context.isClosed(cancel.id())) {
+            // A replica may lack the history of that group, so the cancel stays pending.
+            return false;
         }
         List<FillId> memberIds = cancelPosition == context.getPosition()
                 ? stagedIds
                 : memberIdsByPosition.computeIfAbsent(cancelPosition, this::readMemberIds);
         int index = memberIds.indexOf(correction.id());
         return index >= 0 && index < memberIds.indexOf(cancel.id());
+    }
+
+    /** A resend counts from its first rejection. For an attached amendment of a closed date, returns an upper bound. */
+    private long findFirstPosition(FillId amendmentId) {
+        Long rejectionPosition = chains.findRejectionPosition(amendmentId);
+        if (rejectionPosition != null) {
+            return rejectionPosition;
+        }
+        PendingAmendment logged = context.catalogs().getPending().findAmendment(amendmentId);
+        if (logged != null) {
+            return logged.position();
+        }
+        if (context.isClosed(amendmentId)) {
+            return context.catalogs().getClosedDates().position();
+        }
+        HistoryEntry entry = context.recorder().findBooking(amendmentId);
+        return entry == null ? context.getPosition() : entry.position();
     }
 
     private List<FillId> readMemberIds(long groupPosition) {
@@ -413,10 +426,8 @@ final class TradeRules {
             return;
         }
         attachDescendants(chain, arrived, (amendment, previous) -> {
-            boolean isClosed =
-                    context.catalogs().getClosedDates().isClosed(amendment.id().getEpochDay());
             changes.addContinuation(
-                    isClosed ? arrived : amendment,
+                    context.isClosed(amendment.id()) ? arrived : amendment,
                     replaceContents(previous, chain.getContents()),
                     context.getOriginalEpochDay(chain.getRootId()));
         });

@@ -1,0 +1,12 @@
+# Reloading a rejected file left a cancelled fill in the position
+
+**Found by** a model tester of the loader. A file had a fill of 100, a correction to 50 and a cancel of 50, for an undefined account. Loading it
+again after the definition gave 50 with exit status 0. After two rejections with `original_date_required`, the cancel was `original_mismatch` for good.
+
+**Cause.** A regression of `bug-partial-cancel-matches-correction.md`: a cancel counted from its first attempt, but a correction from the one that applied.
+
+**Fix**, under version 3. A correction's first rejection is recorded too, and the first positions of both are compared.
+
+**Tests.** `PendingAmendmentTest.resentCorrectionCountsFromItsRejection` and `rejectedAmendmentsKeepTheOrderInWhichTheyWereFirstSent`.
+
+**Cost.** One indexed history record per rejected correction.
