@@ -15,4 +15,4 @@ an upgrade, and saw 5 and 11 elections. A correction whose own entry replaces th
 lookup, and other revisions use an unpaced cursor. Test: `chainThatVersion2CorrectedInOrderNeedsNoScan`.
 
 **Cost.** At most one history read per revision on the sequencer, at the first amendment of such a chain after the upgrade, and only if it is
-cancelled or its source has a later date. A date that the earlier version itself recorded wrongly keeps that error.
+cancelled or its source has a later date. `bug-dates-of-earlier-versions.md` covers the dates that the earlier version itself recorded wrongly.

@@ -79,7 +79,11 @@ final class AdminCommandHandler {
                         new PutInstrument(update.instrument()), Result.ofRejected(Reason.MALFORMED), principal);
             }
         }
-        return recordResult(recorded, applyCommand(recorded), principal);
+        Result result = recordResult(recorded, applyCommand(recorded), principal);
+        if (log.getPosition() == log.getVersion3Position()) {
+            state.getLedger().repairTradeDates(result, principal);
+        }
+        return result;
     }
 
     private Result recordResult(Command command, Result result, String principal) {

@@ -85,6 +85,7 @@ final class HistoryReplay {
         } else if (entry.command() instanceof PutInstrument put) {
             bookings.replayInstrument(put.instrument());
         } else {
+            bookings.finishBooking();
             adminCommands.replayCommand(entry.command());
         }
     }

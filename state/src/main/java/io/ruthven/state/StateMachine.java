@@ -45,6 +45,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -169,6 +170,20 @@ public final class StateMachine {
         }
         CatalogReads reads = new CatalogReads(catalogs.copy());
         return Optional.of(() -> readers.forEach(reads::readEntries));
+    }
+
+    /** Returns false if {@link #createEntryPreload} has no task for any command. */
+    public boolean mayNeedEntryPreload() {
+        return hasCatalogFile() || log.getVersion() < 3;
+    }
+
+    /** Combines {@link #createCatalogPreload} and {@link Ledger#createHistoryPreload} for the next committed entry. */
+    public Optional<Runnable> createEntryPreload(List<Command> commands) {
+        List<Runnable> tasks = Stream.concat(
+                        createCatalogPreload(commands).stream(),
+                        commands.stream().flatMap(command -> state.getLedger().createHistoryPreload(command).stream()))
+                .toList();
+        return tasks.isEmpty() ? Optional.empty() : Optional.of(() -> tasks.forEach(Runnable::run));
     }
 
     /** Does {@link Ledger#planAhead}. */

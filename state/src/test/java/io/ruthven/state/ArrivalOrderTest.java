@@ -15,6 +15,7 @@ import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
@@ -35,8 +36,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Permutes one set of bookings over three trade dates, and compares each date's positions with the documented rules. */
 class ArrivalOrderTest {
@@ -66,6 +71,27 @@ class ArrivalOrderTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void upgradeRepairsTheDatesThatAnEarlierVersionRecorded(int version) {
+        for (int seed = 0; seed < 8 * SEED_COUNT; seed++) {
+            Random random = new Random(seed);
+            // Version 1 compares IDs as text, which is their numeric order for one digit.
+            List<Booking> trades = new ArrayList<>(generateBookings(random).subList(0, 5 + seed % 6));
+            Collections.shuffle(trades, random);
+            int upgradeIndex = Math.min(trades.size(), random.nextInt(2 * trades.size()));
+            StateFixture state = new StateFixture(version);
+            trades.subList(0, upgradeIndex).forEach(state::requireApplied);
+            List<RowChange> liveRows = state.getNonZeroRows();
+            state.requireApplied(new Genesis(new UUID(1, 2), 0, 3));
+            assertThat(state.getNonZeroRows()).as("seed %d", seed).isEqualTo(liveRows);
+            state.restartMachine(1);
+            trades.subList(upgradeIndex, trades.size()).forEach(state::requireApplied);
+            assertRowsOfEachDate(
+                    state, trades.stream().collect(Collectors.toMap(Booking::id, trade -> trade)), "seed " + seed);
+        }
+    }
+
     private static void checkOrder(List<Booking> bookings, int endOfDayIndex, String description) {
         StateFixture state = new StateFixture();
         Map<FillId, Booking> effective = new HashMap<>();
@@ -90,6 +116,10 @@ class ArrivalOrderTest {
                 .as(description)
                 .noneMatch(pending -> !mayBeSuperseded
                         && effective.containsKey(pending.amendment().originalId()));
+        assertRowsOfEachDate(state, effective, description);
+    }
+
+    private static void assertRowsOfEachDate(StateFixture state, Map<FillId, Booking> effective, String description) {
         for (int day = 0; day < DATE_COUNT; day++) {
             assertThat(state.getRowsOfDate(day))
                     .as("%s, date %d", description, day)

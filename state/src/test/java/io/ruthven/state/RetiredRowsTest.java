@@ -23,6 +23,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -137,6 +138,27 @@ class RetiredRowsTest {
         state.restartMachine(1);
 
         state.requireRejected(NEW_UNITS, Reason.INSTRUMENT_HAS_POSITIONS);
+    }
+
+    @Test
+    void replayUnderVersion2ScansTheHistoryOnlyInThePreload() {
+        StateFixture state = createStateWithRetiredRow(2);
+        long lastPosition = state.machine.getPosition();
+        AtomicInteger scanCount = new AtomicInteger();
+        state.replaceCursors(() -> {
+            scanCount.incrementAndGet();
+            return state.history.openCursor(1, lastPosition);
+        });
+        Runnable preload = state.machine
+                .createEntryPreload(List.of(NEW_UNITS, UNTRADED_UNITS))
+                .orElseThrow();
+        assertThat(scanCount).hasValue(0);
+        preload.run();
+        assertThat(scanCount).hasValue(1);
+
+        state.requireRejected(NEW_UNITS, Reason.INSTRUMENT_HAS_POSITIONS);
+        state.requireApplied(UNTRADED_UNITS);
+        assertThat(scanCount).hasValue(1);
     }
 
     @Test

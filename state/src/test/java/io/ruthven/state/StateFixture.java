@@ -164,6 +164,24 @@ final class StateFixture implements StateListener {
         machine = restoreMachine(checkpoints.get(requireApplied(new Checkpoint())), replaced, 1);
     }
 
+    /** Continues from a checkpoint that lies {@code positionCount} later, in a segment of the first date. */
+    void skipPositions(int positionCount) {
+        byte[] checkpoint = checkpoints.get(requireApplied(new Checkpoint()));
+        try {
+            ReplicatedState later = StateSnapshot.readState(
+                    new ByteArrayInputStream(checkpoint),
+                    history,
+                    new PositionStore(PositionSettings.createSmall(1), Runnable::run),
+                    () -> {});
+            later.getCatalogs().getLog().advancePosition(positionCount);
+            later.getCatalogs().addCheckpoint((int) Commands.DATE.toEpochDay());
+            onCheckpoint(new StateSnapshot(later));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        machine = restoreMachine(checkpoints.lastEntry().getValue(), history, 1);
+    }
+
     List<Long> listRetainedCheckpoints() {
         return Stream.concat(
                         streamStoredFiles(StoredFile.Kind.CHECKPOINT).map(StoredFile::position),

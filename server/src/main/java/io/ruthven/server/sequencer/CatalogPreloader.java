@@ -10,11 +10,12 @@ import io.ruthven.state.StateMachine;
 import io.ruthven.state.prepare.PreparedBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Has a worker read the catalog blocks that cuts, marks and deletions look up, so that the sequencer never waits for the
- * disk. A failed read is left to apply, which repeats it.
+ * disk. It does the same for the scans of the history around an upgrade. A failed read is left to apply, which repeats it.
  */
 final class CatalogPreloader {
     private static final CompletableFuture<Void> COMPLETE = CompletableFuture.allOf();
@@ -38,19 +39,19 @@ final class CatalogPreloader {
                 commands.add(command);
             }
         }
-        return startReads(state);
+        return commands.isEmpty() ? COMPLETE : startReads(state.createCatalogPreload(commands));
     }
 
     /** Returns whether the next committed entry may be applied. */
     boolean checkEntry(StateMachine state, LogEntry entry) {
-        if (entry.index() != examinedIndex && entry.type() == EntryType.COMMAND && state.hasCatalogFile()) {
+        if (entry.index() != examinedIndex && entry.type() == EntryType.COMMAND && state.mayNeedEntryPreload()) {
             examinedIndex = entry.index();
             try {
                 EntryPayload.readSections(entry.payload(), sectionHandler);
             } catch (MalformedDataException e) {
                 // Apply stops the replica at the command.
             }
-            entryReads = startReads(state);
+            entryReads = commands.isEmpty() ? COMPLETE : startReads(state.createEntryPreload(commands));
         }
         return entryReads.isDone();
     }
@@ -70,12 +71,8 @@ final class CatalogPreloader {
         }
     }
 
-    private CompletableFuture<Void> startReads(StateMachine state) {
-        if (commands.isEmpty()) {
-            return COMPLETE;
-        }
-        CompletableFuture<Void> reads = state.createCatalogPreload(commands)
-                .map(task -> CompletableFuture.runAsync(task, environment.workers())
+    private CompletableFuture<Void> startReads(Optional<Runnable> preload) {
+        CompletableFuture<Void> reads = preload.map(task -> CompletableFuture.runAsync(task, environment.workers())
                         .<Void>handleAsync((unused, failure) -> null, environment.sequencer()))
                 .orElse(COMPLETE);
         commands.clear();

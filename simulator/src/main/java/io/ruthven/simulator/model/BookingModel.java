@@ -3,6 +3,7 @@ package io.ruthven.simulator.model;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.Correction;
+import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
@@ -67,6 +68,16 @@ final class BookingModel {
         chains = stagedChains;
         bookings.forEach(booking -> book.recordDate(booking.id().tradeDate()));
         return Result.ofApplied(book.position);
+    }
+
+    void activateVersion3() {
+        book.activateVersion3();
+        for (Book.Booked entry : book.booked.values()) {
+            if (entry.booking() instanceof Fill fill && !book.isClosed(fill.id())) {
+                chains.repairDates(entry);
+            }
+        }
+        book.commitChanges();
     }
 
     boolean dismissPending(FillId id) {

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -118,6 +119,7 @@ final class ChainModel {
     /** Version 1 books the net change with the {@code arrived} trade, and version 2 each amendment's own change. */
     private void attachAmendments(Fill fill, Trade arrived, List<Amendment> first) {
         Execution initial = findContents(fill);
+        int initialCount = attached.size();
         List<Amendment> candidates = new ArrayList<>(first);
         while (!candidates.isEmpty()) {
             candidates.sort(Comparator.<Amendment, LocalDate>comparing(
@@ -138,6 +140,11 @@ final class ChainModel {
         }
         if (book.isVersion1()) {
             replaceContents(arrived, fill, initial);
+            attached.stream()
+                    .skip(initialCount)
+                    .filter(member -> recordedIds.contains(arrived.id())
+                            && selectDate(fill, member).equals(arrived.id().tradeDate()))
+                    .forEach(member -> recordedIds.add(member.id()));
         }
     }
 
@@ -217,6 +224,56 @@ final class ChainModel {
                 .map(Correction.class::cast)
                 .forEach(seenCorrections.computeIfAbsent(fill, key -> new ArrayList<>())::add);
         return true;
+    }
+
+    /** Stages what each date lacks of the changes that version 3 would have made, unless a rule refuses one. */
+    void repairDates(Book.Booked root) {
+        Fill fill = (Fill) root.booking();
+        List<FillId> memberIds = findMembers(fill).stream().map(Amendment::id).toList();
+        if (memberIds.isEmpty() || memberIds.stream().anyMatch(book::isClosed)) {
+            return;
+        }
+        ChainModel repaired = copy();
+        repaired.recordedIds.addAll(memberIds);
+        List<Row> stagedRows = new ArrayList<>();
+        boolean isRefused = book.isRefused(
+                () -> repaired.findMissingChanges(fill, memberIds).forEach((date, rows) -> {
+                    for (Row row : Row.sumByKey(List.of(), rows)) {
+                        if (row.quantity().signum() != 0 || row.cash().signum() != 0) {
+                            book.requireUndoable(row.instrumentId(), root.position(), root.getTradeDate());
+                            book.stageChange(fill, date, root.getTradeDate(), row);
+                            stagedRows.add(row);
+                        }
+                    }
+                }),
+                true);
+        if (!isRefused && !stagedRows.isEmpty()) {
+            recordedIds.addAll(memberIds);
+        }
+    }
+
+    private Map<LocalDate, List<Row>> findMissingChanges(Fill fill, List<FillId> memberIds) {
+        Map<LocalDate, List<Row>> rowsByDate = new TreeMap<>();
+        Stream.concat(Stream.of(fill.id()), memberIds.stream())
+                .forEach(id -> rowsByDate
+                        .computeIfAbsent(id.tradeDate(), date -> new ArrayList<>())
+                        .addAll(book.findChanges(id).stream()
+                                .map(change -> change.amounts().negate())
+                                .toList()));
+        rowsByDate.forEach((date, rows) -> {
+            if (!date.isBefore(fill.id().tradeDate())) {
+                Stream.ofNullable(findContents(fill, date))
+                        .map(this::evaluateExecution)
+                        .forEach(rows::add);
+            }
+            if (date.isAfter(fill.id().tradeDate())) {
+                Stream.ofNullable(findContents(fill, date.minusDays(1)))
+                        .map(this::evaluateExecution)
+                        .map(Row::negate)
+                        .forEach(rows::add);
+            }
+        });
+        return rowsByDate;
     }
 
     private void countContents(

@@ -332,7 +332,7 @@ public final class ReferenceModel {
                 book.activateVersion2();
             }
             if (!book.isAtLeastVersion3() && genesis.stateMachineVersion() >= 3) {
-                book.activateVersion3();
+                bookingModel.activateVersion3();
             }
         } else if (command instanceof RestoreMarks fragment && fragment.isLast()) {
             marks.loadVersion(fragment.version());

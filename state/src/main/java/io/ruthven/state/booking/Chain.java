@@ -203,6 +203,10 @@ final class Chain {
         if (added.amendment() instanceof Correction) {
             seenCorrections.add(added);
         }
+        setTimeline(timeline);
+    }
+
+    void setTimeline(ChainTimeline timeline) {
         state = State.ofSteps(timeline.steps(), state.waitingIds());
     }
 

@@ -14,6 +14,7 @@ import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.RebookedIds;
 import io.ruthven.protocol.command.Trade;
+import io.ruthven.protocol.history.RowChange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -55,7 +56,14 @@ record ChainTimeline(Fill root, List<Step> steps) {
     }
 
     /** The contents that leave and enter the positions under the trade date of {@code booking}. */
-    record Replacement(Trade booking, List<Execution> removed, List<Execution> added) {}
+    record Replacement(Trade booking, List<Execution> removed, List<Execution> added) {
+        List<RowChange> evaluateChanges(BookingContext context) {
+            return Stream.concat(
+                            removed.stream().map(context::evaluateExecution).map(RowChange::negate),
+                            added.stream().map(context::evaluateExecution))
+                    .toList();
+        }
+    }
 
     /** Returns the timeline with {@code added}, or throws {@link RejectionException}. */
     ChainTimeline withStep(Step added) {

@@ -43,6 +43,7 @@ public final class Ledger {
     private final FillFastPath fastPath;
     private final ActionRules actions;
     private final Version2Units version2Units;
+    private final TradeDateRepair tradeDateRepair;
 
     /** Builds the primitive tables from {@code catalogs} and {@code positions}, in time linear in their size. */
     public Ledger(
@@ -78,6 +79,7 @@ public final class Ledger {
                 pendingFilter);
         this.actions = new ActionRules(context);
         this.version2Units = new Version2Units(context);
+        this.tradeDateRepair = new TradeDateRepair(context);
         this.fastPath = new FillFastPath(context);
     }
 
@@ -150,6 +152,24 @@ public final class Ledger {
     /** Follows {@link #activateVersion2}, directly or in a later upgrade. */
     public void activateVersion3() {
         actions.importVersion1Bookings();
+    }
+
+    /** Follows {@link #activateVersion3} and its record. A replay repeats the recorded changes instead. */
+    public void repairTradeDates(Result result, String principal) {
+        tradeDateRepair.repairChains(result, principal);
+    }
+
+    /** Returns a task for a worker that scans the history for {@code command} of the next log entry, if that needs one. */
+    public Optional<Runnable> createHistoryPreload(Command command) {
+        if (command instanceof Genesis genesis
+                && genesis.stateMachineVersion() >= 3
+                && !context.isAtLeastVersion3()
+                && catalogs.getLog().getGenesis() != null) {
+            return Optional.of(tradeDateRepair.createPreload());
+        }
+        return command instanceof PutInstrument put && changesUnits(put.instrument())
+                ? version2Units.createPreload(put.instrument())
+                : Optional.empty();
     }
 
     /** Locks every instrument whose rows version 2 may have retired, because its checkpoints do not list them. */

@@ -41,8 +41,14 @@ final class OpenHistory {
     /** Later commands wait for a scan, so its length has a limit. */
     private static final long MAX_SCANNED_POSITION_COUNT = 10_000_000;
 
+    private static final long MAX_QUICK_SCAN_POSITION_COUNT = 1_000_000;
+
     /** Inclusive log positions. */
-    private record Range(long first, long last) {}
+    private record Range(long first, long last) {
+        long countPositions() {
+            return last - first + 1;
+        }
+    }
 
     private final FillHistory history;
     private final Catalogs catalogs;
@@ -57,6 +63,11 @@ final class OpenHistory {
         this.firstPositions = context.counters().getFirstPositions();
         this.sources = context.counters().getStatistics();
         this.lastPosition = lastPosition;
+    }
+
+    /** Returns whether an inclusive range of positions is within the limit of a scan. */
+    static boolean canScan(long first, long last) {
+        return last - first < MAX_SCANNED_POSITION_COUNT;
     }
 
     /** Passes every recorded change of {@code booked} to {@code consumer}. */
@@ -92,7 +103,7 @@ final class OpenHistory {
 
     /** Reads the applied bookings of an inclusive range. Of the fills, it decodes only those of {@code instrumentId}. */
     private void readEntries(long first, long last, int instrumentId, BiConsumer<Booking, List<RowChange>> consumer) {
-        rejectIf(last - first >= MAX_SCANNED_POSITION_COUNT, Reason.SPLIT_TOO_LATE);
+        rejectIf(!canScan(first, last), Reason.SPLIT_TOO_LATE);
         scanEntries(first, last, instrumentId, entry -> consumer.accept((Booking) entry.command(), entry.changes()));
     }
 
@@ -161,6 +172,44 @@ final class OpenHistory {
                 .map(range -> new Range(Math.max(minPosition, range.first()), Math.min(maxPosition, range.last())));
     }
 
+    /**
+     * Reads the positions at which a source books under an open date after it has begun a later one, or beyond the limit the
+     * newest of them. If that takes little time, it also reads the rest of the later dates, where only an amendment that is dated
+     * before the amendment it names can attach out of order.
+     */
+    void scanInterleavedDates(Consumer<HistoryRecord> consumer) {
+        List<Range> laterDates = new ArrayList<>();
+        List<Range> overlaps = new ArrayList<>();
+        Map<Integer, Long> lastPositionsBySource = new HashMap<>();
+        for (SourceStatistics source : sources) {
+            Long earlierDatesPosition = lastPositionsBySource.get(source.source());
+            if (earlierDatesPosition != null) {
+                overlaps.add(new Range(source.firstPosition(), earlierDatesPosition));
+                laterDates.add(
+                        new Range(source.firstPosition(), Math.max(earlierDatesPosition, source.lastPosition())));
+            }
+            if (!catalogs.getClosedDates().isClosed((int) source.tradeDate().toEpochDay())) {
+                lastPositionsBySource.merge(source.source(), source.lastPosition(), Math::max);
+            }
+        }
+        List<Range> ranges = mergeRanges(laterDates.stream());
+        scanNewestPositions(
+                countPositions(ranges) <= MAX_QUICK_SCAN_POSITION_COUNT ? ranges : mergeRanges(overlaps.stream()),
+                consumer);
+    }
+
+    private static long countPositions(List<Range> ranges) {
+        return ranges.stream().mapToLong(Range::countPositions).sum();
+    }
+
+    private void scanNewestPositions(List<Range> ranges, Consumer<HistoryRecord> consumer) {
+        long excessCount = countPositions(ranges) - MAX_SCANNED_POSITION_COUNT;
+        for (Range range : ranges) {
+            scanRecords(new Range(range.first() + Math.max(0, excessCount), range.last()), consumer);
+            excessCount -= range.countPositions();
+        }
+    }
+
     private List<Range> findDateRanges(int firstEpochDay, int lastEpochDay) {
         return mergeRanges(streamRanges(source -> source.tradeDate().toEpochDay() >= firstEpochDay
                 && source.tradeDate().toEpochDay() <= lastEpochDay));
@@ -186,7 +235,7 @@ final class OpenHistory {
     private List<Range> requireWithinLimit(List<Range> ranges) {
         long positionCount = ranges.stream()
                 .flatMap(range -> selectOpenRanges(range).stream())
-                .mapToLong(range -> range.last() - range.first() + 1)
+                .mapToLong(Range::countPositions)
                 .sum();
         rejectIf(positionCount > MAX_SCANNED_POSITION_COUNT, Reason.SPLIT_TOO_LATE);
         return ranges;

@@ -5,13 +5,11 @@ import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.Trade;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.RowChange;
-import io.ruthven.state.history.FillHistory;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 
 /** Recovers the steps of a chain that was last amended before version 3, from the log positions of its revisions. */
@@ -36,7 +34,7 @@ final class RecordedSteps {
             if (winner != null && replacesDirectly(context, winner, previous, position)) {
                 steps.add(new ChainTimeline.Step(winner, state.winnerDepth()));
             } else {
-                steps.addAll(readPosition(context.history(), position, rootId));
+                steps.addAll(readPosition(context, position, rootId));
             }
             previous = winner == null ? previous : winner.execution();
         }
@@ -58,23 +56,33 @@ final class RecordedSteps {
     }
 
     /** The links come from the cursor, because no lookup finds those of closed dates. */
-    private static List<ChainTimeline.Step> readPosition(FillHistory history, long position, FillId rootId) {
-        Map<FillId, Amendment> amendments = new HashMap<>();
+    private static List<ChainTimeline.Step> readPosition(BookingContext context, long position, FillId rootId) {
+        ChainUpdateReader.Update update = ChainUpdateReader.readUpdate(context.history(), position, rootId);
         List<ChainTimeline.Step> steps = new ArrayList<>();
-        FillHistory.scanRecords(history, position, position, record -> {
-            HistoryEntry entry = HistoryRecorder.decodeEntry(record);
-            if (entry == null) {
-                ChainStore.readLink(record, (id, link) -> {
-                    Amendment amendment = amendments.get(id);
-                    if (amendment != null && link.rootId().equals(rootId)) {
-                        steps.add(new ChainTimeline.Step(amendment, link.depth()));
-                    }
-                });
-            } else if (entry.command() instanceof Amendment amendment
+        for (HistoryEntry entry : update.entries()) {
+            if (entry.command() instanceof Amendment amendment
                     && !entry.changes().isEmpty()) {
-                amendments.put(amendment.id(), amendment);
+                steps.add(new ChainTimeline.Step(
+                        amendment, Objects.requireNonNull(update.depthsById().get(amendment.id()))));
             }
-        });
+        }
+        if (position < context.catalogs().getLog().getActivationPosition()) {
+            update.depthsById().forEach((id, depth) -> {
+                HistoryEntry entry = hasChangesOn(update, Math.max(id.getEpochDay(), rootId.getEpochDay()))
+                        ? context.recorder().findBooking(id)
+                        : null;
+                if (entry != null) {
+                    // Version 1 recorded the changes of a pending amendment under the booking that it waited for.
+                    steps.add(new ChainTimeline.Step((Amendment) entry.command(), depth));
+                }
+            });
+        }
         return steps;
+    }
+
+    private static boolean hasChangesOn(ChainUpdateReader.Update update, int epochDay) {
+        return update.entries().stream()
+                .anyMatch(entry -> !entry.changes().isEmpty()
+                        && ((Trade) entry.command()).id().getEpochDay() == epochDay);
     }
 }

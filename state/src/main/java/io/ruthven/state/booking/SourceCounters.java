@@ -135,6 +135,11 @@ final class SourceCounters {
                 .toList();
     }
 
+    /** Requires that {@code source} has a booking on that open date. */
+    SourceStatistics getStatistics(int epochDay, int source) {
+        return counters.get(indexes.findIndex(packKey(epochDay, source))).toStatistics();
+    }
+
     void limitTimestamps(long maxMicros) {
         counters.forEach(counter -> counter.lastTimestampMicros = Math.min(counter.lastTimestampMicros, maxMicros));
     }

@@ -399,14 +399,7 @@ final class TradeRules {
             List<ChainTimeline.Replacement> replacements, @Nullable Amendment newAmendment, int unitsEpochDay) {
         Map<Trade, List<RowChange>> changesByBooking = new LinkedHashMap<>();
         for (ChainTimeline.Replacement replacement : replacements) {
-            changesByBooking.put(
-                    replacement.booking(),
-                    Stream.concat(
-                                    replacement.removed().stream()
-                                            .map(context::evaluateExecution)
-                                            .map(RowChange::negate),
-                                    replacement.added().stream().map(context::evaluateExecution))
-                            .toList());
+            changesByBooking.put(replacement.booking(), replacement.evaluateChanges(context));
         }
         StagedChanges staged = new StagedChanges(context);
         if (newAmendment != null) {

@@ -4,13 +4,16 @@ import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Retirement;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.history.HistoryEntry;
+import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.LogState;
 import io.ruthven.state.catalog.ReferenceCatalog;
-import io.ruthven.state.history.HistoryCursor;
-import io.ruthven.state.history.HistoryRecord;
+import io.ruthven.state.history.FillHistory;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +25,9 @@ final class Version2Units {
     /** Limits a scan of closed dates to some seconds. */
     private static final long MAX_SCANNED_POSITION_COUNT = 100_000_000;
 
+    /** The position of each instrument's last retirement. {@code isComplete} tells whether the closed dates are included. */
+    private record Retirements(Map<Integer, Long> positionsByInstrument, boolean isComplete) {}
+
     private final BookingContext context;
 
     /** The instruments of the restored checkpoint, or none if it cannot follow a retirement. */
@@ -29,11 +35,8 @@ final class Version2Units {
 
     private Map<Integer, Status> configuredResults = Map.of();
 
-    /** By instrument, the last retirement. Read on first use. */
-    private @Nullable Map<Integer, Long> retirementPositions;
-
-    /** Whether {@link #retirementPositions} includes the closed dates. */
-    private boolean hasAllRetirements;
+    /** Read on first use, normally by a worker. An instrument that has had no row since the restore gets no further one. */
+    private volatile @Nullable Retirements retirements;
 
     /** {@code context} is the empty or the restored state. */
     Version2Units(BookingContext context) {
@@ -71,11 +74,11 @@ final class Version2Units {
         }
         // A process leads one term, so the leader of a retirement's term has not been restored since.
         LogState log = context.catalogs().getLog();
-        Long retirementPosition = getRetirementPositions().get(instrument.id());
+        Long retirementPosition = getRetirements().positionsByInstrument().get(instrument.id());
         if (retirementPosition != null && log.getTermAt(retirementPosition) == log.getTermAt(log.getPosition())) {
             return true;
         }
-        if (retirementPosition == null && hasAllRetirements) {
+        if (retirementPosition == null && getRetirements().isComplete()) {
             return false;
         }
         throw new UnknownResultException("release 0.2.0 did not record whether it applied " + instrument
@@ -85,8 +88,33 @@ final class Version2Units {
                 + ":rejected (docs/operations.md, Upgrade)");
     }
 
-    private Map<Integer, Long> getRetirementPositions() {
-        if (retirementPositions == null) {
+    /** Returns the scan that {@link #wasRejected} may need for the next log entry. It can wait for the archive. */
+    Optional<Runnable> createPreload(Instrument instrument) {
+        if (!isActive()
+                || retirements != null
+                || !restoredReference.hasInstrument(instrument.id())
+                || context.book().hasRows(instrument.id())
+                || configuredResults.containsKey(instrument.id())) {
+            return Optional.empty();
+        }
+        Supplier<Retirements> reader = createReader(context.getPosition());
+        return Optional.of(() -> retirements = Objects.requireNonNullElseGet(retirements, reader));
+    }
+
+    private Retirements getRetirements() {
+        Retirements known = retirements;
+        if (known == null) {
+            known = createReader(context.getPosition() - 1).get();
+            retirements = known;
+        }
+        return known;
+    }
+
+    /** Captures the state, so that any thread may read the history up to {@code lastPosition}. */
+    private Supplier<Retirements> createReader(long lastPosition) {
+        Catalogs catalogs = context.catalogs().copyWithoutClients();
+        OpenHistory openHistory = new OpenHistory(context, catalogs, lastPosition);
+        return () -> {
             Map<Integer, Long> positions = new HashMap<>();
             Consumer<HistoryEntry> collector = entry -> {
                 if (entry.command() instanceof Retirement retirement
@@ -94,34 +122,29 @@ final class Version2Units {
                     positions.merge(retirement.instrumentId(), entry.position(), Math::max);
                 }
             };
-            hasAllRetirements = tryReadAllEntries(collector);
-            if (!hasAllRetirements) {
-                new OpenHistory(context, context.catalogs().copyWithoutClients(), context.getPosition() - 1)
-                        .readBackOfficeEntries(Long.MAX_VALUE, collector);
+            boolean isComplete = tryReadAllEntries(catalogs, lastPosition, collector);
+            if (!isComplete) {
+                openHistory.readBackOfficeEntries(Long.MAX_VALUE, collector);
             }
-            retirementPositions = positions;
-        }
-        return retirementPositions;
+            return new Retirements(positions, isComplete);
+        };
     }
 
     /** Reads each entry of version 2 except the fills. Returns false if that history is too long, deleted or unreadable. */
-    private boolean tryReadAllEntries(Consumer<HistoryEntry> consumer) {
-        long activationPosition = context.catalogs().getLog().getActivationPosition();
-        long lastPosition = context.getPosition() - 1;
-        if (context.catalogs().getCheckpoints().getOldestPosition() > activationPosition + 1
+    private boolean tryReadAllEntries(Catalogs catalogs, long lastPosition, Consumer<HistoryEntry> consumer) {
+        long activationPosition = catalogs.getLog().getActivationPosition();
+        if (catalogs.getCheckpoints().getOldestPosition() > activationPosition + 1
                 || lastPosition - activationPosition > MAX_SCANNED_POSITION_COUNT) {
             return false;
         }
         try {
             // No row can be retired directly after the genesis, where an upgrade has its checkpoint.
-            for (HistoryCursor cursor : context.history().openParallelCursors(activationPosition + 2, lastPosition)) {
-                for (HistoryRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
-                    HistoryEntry entry = HistoryRecorder.isFill(record) ? null : HistoryRecorder.decodeEntry(record);
-                    if (entry != null) {
-                        consumer.accept(entry);
-                    }
+            FillHistory.scanRecords(context.history(), activationPosition + 2, lastPosition, record -> {
+                HistoryEntry entry = HistoryRecorder.isFill(record) ? null : HistoryRecorder.decodeEntry(record);
+                if (entry != null) {
+                    consumer.accept(entry);
                 }
-            }
+            });
             return true;
         } catch (RuntimeException unreadableHistory) {
             return false;

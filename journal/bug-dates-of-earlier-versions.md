@@ -1,0 +1,31 @@
+# Wrong positions by trade date survived the upgrade
+
+**Found by** the model that wrote the trade-date rules. Under version 2, a fill was corrected to 70, moved to another account the next day, and
+then cancelled under its own date. That date's positions kept 70 in one account and a short position in the other, also under version 3.
+
+**Cause.** `bug-trade-date-positions.md`. The new rules apply only to new amendments, and logged results must not change.
+
+| Option | Result |
+| --- | --- |
+| Refuse the date's extract | No remedy exists, so `eod` would stop for good |
+| Recompute the chains in `TradeDateView` | Would reach closed dates, but needs the rules of three versions in the client, and the view would no longer be the sum of the archived changes. Not built |
+| Record the differences at the activation | Chosen. Every reader already sums continuations, and earlier cuts keep their bytes |
+
+**Fix.** A worker scans where a source's dates interleave (`UnorderedChains`). `TradeDateRepair` compares each such chain's recorded changes with
+its timeline, and records the difference under each date. A source that sends its dates in order costs at most a scan of a million positions.
+
+**What the tests found in my drafts.**
+
+- Scanning only the interleaved positions missed an amendment that is dated before the amendment it names. Small books now have all later dates scanned.
+- Repairing a cancelled fill of a mistyped future date extended that date to the activation, so every split of its instrument was `split_too_late`.
+  Such a repair is skipped.
+- `RecordedSteps` did not know the pending amendments that version 1 had netted into another booking, so a backdated amendment after the upgrade could
+  leave a date wrong. It now includes them.
+
+**Tests.** `ArrivalOrderTest.upgradeRepairsTheDatesThatAnEarlierVersionRecorded` upgrades at a random point of a random order and compares each date with
+the naive model; 32,000 seeds passed for each version. Also `TradeDateRepairTest`, and the simulator's model.
+
+**Cost.** Commands wait once for up to two scans of 10 million positions, and the sequencer looks up each affected fill.
+
+**Not fixed.** A closed date takes no change, and its extract is archived. A fill that a split or expiry has used is skipped, because that action
+was itself recorded from the wrong dates. So is what exceeds the limits. `TradeDateRepairTest` has two expected failures.

@@ -1,0 +1,103 @@
+package io.ruthven.state;
+
+import static io.ruthven.state.Commands.STOCK;
+import static io.ruthven.state.Commands.createBackOfficeId;
+import static io.ruthven.state.Commands.createCancel;
+import static io.ruthven.state.Commands.createCorrection;
+import static io.ruthven.state.Commands.createFill;
+import static io.ruthven.state.Commands.createId;
+import static io.ruthven.state.Commands.createRow;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.Correction;
+import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.Execution;
+import io.ruthven.protocol.command.Genesis;
+import io.ruthven.protocol.command.Split;
+import io.ruthven.protocol.history.RowChange;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+class TradeDateRepairTest {
+    private static final Genesis UPGRADE = new Genesis(new UUID(1, 2), 0, 3);
+
+    private final StateFixture state = createStateWithBackdatedCancel();
+
+    @Test
+    void upgradeRepairsTheOpenDateAndChangesNoLiveRowOrEarlierCut() {
+        long cutPosition = state.requireApplied(new CreateCut("before", ""));
+        List<RowChange> rows = state.getRows();
+        assertThat(state.getRowsOfDate(0)).contains(createRow(STOCK, "70", "0"));
+
+        state.requireApplied(UPGRADE);
+
+        assertThat(state.getRowsOfDate(0)).isEmpty();
+        assertThat(state.getRows()).isEqualTo(rows);
+        assertThat(state.rebuildCut(cutPosition).getChecksum())
+                .isEqualTo(state.cuts.get(cutPosition).getChecksum());
+        state.assertCutIsRebuiltExactly();
+    }
+
+    @Test
+    void laterBookingsBeyondTheScanLimitDoNotPreventTheRepair() {
+        state.skipPositions(10_000_000);
+        state.requireApplied(createFill(createId(1, "later"), STOCK, "1", "0"), UPGRADE);
+        assertThat(state.getRowsOfDate(0)).isEmpty();
+    }
+
+    @Test
+    void preloadReplacesTheScanAndChangesNoRecord() {
+        StateFixture unprepared = createStateWithBackdatedCancel();
+        long position = unprepared.requireApplied(new Checkpoint(), UPGRADE);
+        AtomicInteger scanCount = new AtomicInteger();
+        state.replaceCursors(() -> {
+            scanCount.incrementAndGet();
+            return state.history.openCursor(1, position);
+        });
+        state.machine.createEntryPreload(List.of(UPGRADE)).orElseThrow().run();
+        scanCount.set(0);
+
+        state.requireApplied(UPGRADE);
+
+        assertThat(scanCount).hasValue(0);
+        assertThat(state.getEntries(position)).hasSize(3).isEqualTo(unprepared.getEntries(position));
+    }
+
+    @Test
+    @Tag("known-issue")
+    void upgradeRepairsAClosedDate() {
+        state.closeDatesBefore(1);
+        assertUpgradeLeavesTheError();
+    }
+
+    @Test
+    @Tag("known-issue")
+    void upgradeRepairsAFillThatASplitHasConverted() {
+        state.requireApplied(new Split(createBackOfficeId(1, "split"), STOCK, 2, 1, "2 for 1"));
+        assertUpgradeLeavesTheError();
+    }
+
+    private void assertUpgradeLeavesTheError() {
+        state.requireApplied(UPGRADE);
+        assertThatThrownBy(() -> assertThat(state.getRowsOfDate(0)).isEmpty())
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("quantity=70");
+    }
+
+    private static StateFixture createStateWithBackdatedCancel() {
+        StateFixture state = new StateFixture(2);
+        state.requireApplied(
+                createFill("a", "100", "0"),
+                createCorrection("b", "a", "70", "0"),
+                new Correction(
+                        createId(1, "c"), createId("b"), new Execution(2, STOCK, BigDecimal.ONE, BigDecimal.ONE, 0)),
+                createCancel("x", "a"));
+        return state;
+    }
+}
