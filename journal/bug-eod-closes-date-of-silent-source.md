@@ -23,7 +23,7 @@ of the heap, are held, `eod` fails after its extract and names that option.
 | Write the archive of a date that stays open | A reader of all `fills-*.csv.gz` would count that date twice |
 | Log the duplicates | `bug-replay-logs-duplicates.md` |
 
-**What no rule can fix.** A source with no booking in any open date leaves the same log whether it has a backlog or does not exist.
+**What seemed unfixable** (`bug-eod-forgets-sources.md` fixes a part). A source with no booking in any open date leaves the same log whether it has a backlog or does not exist.
 So does one that sent a later date ahead of its backlog and then stopped. Their fills get `date_closed`, and
 `load fills --rebook-closed-dates` books them. `UnfinishedSourceTest.keepsADateOpenForASourceThatHasNeverBooked` is the expected failure.
 

@@ -14,3 +14,10 @@ ID.
 **Test.** `ValuationTest.openingOnAnExDateIsNoProfit` and `baselineIsNotReadFromAnotherCluster`.
 
 **Cost.** One more query. A cut from before a restore has no `profit_since_eod` if it needs the history.
+
+## A date that closes between the end of day and the cut
+
+A model tester loaded an opening of D after `eod` for D, and restated D+1. The restated cut follows the closing of D, so its totals omit D, and
+the day's profit was 60,000 for 0. The baseline read the history only of dates before D, and offline only after a flag that the manifest
+could not have yet. It now reads every date that has closed since, in one scan, except those that the manifest shows as final. Without the cluster such a
+report has no `profit_since_eod`. Test: `ValuationTest.lateOpeningIsNoProfitOfTheNextDatesRestatedCut`.

@@ -63,9 +63,16 @@ final class ClusterAdministration {
                             .handle((answer, error) -> Optional.ofNullable(answer)))
                     .toList();
             return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
-                    .thenApply(done -> answers.stream()
-                            .flatMap(answer -> answer.join().stream())
-                            .toList());
+                    .thenApply(done -> {
+                        List<IntakeStatus> statuses = answers.stream()
+                                .flatMap(answer -> answer.join().stream())
+                                .toList();
+                        if (status.replicas().isEmpty() || (statuses.isEmpty() && !answers.isEmpty())) {
+                            throw new RequestFailedException(
+                                    ErrorCode.UNAVAILABLE, "no replica reports the activity of the sources");
+                        }
+                        return statuses;
+                    });
         });
     }
 

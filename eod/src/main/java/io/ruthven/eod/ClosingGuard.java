@@ -3,19 +3,16 @@ package io.ruthven.eod;
 import io.ruthven.eod.EndOfDayRequest.Option;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.LedgerSummary;
+import io.ruthven.protocol.command.SourceActivity;
 import io.ruthven.protocol.wire.IntakeStatus;
-import java.time.Duration;
 import java.time.LocalDate;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -24,8 +21,6 @@ import java.util.stream.Collectors;
  * sent has a later date, or if the operator says so.
  */
 final class ClosingGuard {
-    /** Longer than a failover or a gateway's reconnection. */
-    private static final Duration IDLE_INTERVAL = Duration.ofSeconds(3);
 
     private static final int MAX_INTERVAL_COUNT = 20;
 
@@ -42,7 +37,7 @@ final class ClosingGuard {
     /** Accumulates, because a replica that stops takes its duplicates with it. */
     private final Set<SourceActivity> observedActivities = new HashSet<>();
 
-    private List<SourceActivity> unfinishedSources = List.of();
+    private List<UnfinishedSource> unfinishedSources = List.of();
     private long minHeapBytes = Long.MAX_VALUE;
 
     ClosingGuard(JobContext context, EndOfDayRequest request) {
@@ -52,7 +47,7 @@ final class ClosingGuard {
     }
 
     /**
-     * Waits until the earlier dates have received neither a booking nor a duplicate for {@link #IDLE_INTERVAL}, because a
+     * Waits until the earlier dates have received neither a booking nor a duplicate for {@link UnfinishedSource#IDLE_INTERVAL}, because a
      * source may send new fills beside its backlog. Returns the summary at that time; at the timeout, only with {@link
      * Option#CONFIRM}.
      */
@@ -63,26 +58,33 @@ final class ClosingGuard {
                     context.awaiter().await(context.client().listIntakeStatuses());
             minHeapBytes =
                     statuses.stream().mapToLong(IntakeStatus::maxHeapBytes).reduce(minHeapBytes, Math::min);
-            List<SourceActivity> activities = SourceActivity.listActivities(summary, statuses);
+            List<SourceActivity> activities = SourceActivity.listActivities(
+                    summary,
+                    statuses.stream()
+                            .flatMap(status -> status.resends().stream())
+                            .toList());
             List<SourceActivity> activeSources = activities.stream()
                     .filter(activity ->
                             activity.tradeDate().isBefore(tradeDate) && !observedActivities.contains(activity))
                     .toList();
             observedActivities.addAll(activities);
             if (activeSources.isEmpty() || (request.hasOption(Option.CONFIRM) && intervalCount == MAX_INTERVAL_COUNT)) {
-                unfinishedSources = findUnfinishedSources(summary);
+                unfinishedSources = findUnfinishedSources(summary, statuses);
                 return Optional.of(summary);
             }
             if (intervalCount == MAX_INTERVAL_COUNT) {
-                unfinishedSources = selectLatestBySource(activeSources);
+                unfinishedSources = activeSources.stream()
+                        .map(activity -> new UnfinishedSource(activity.source(), activity.tradeDate()))
+                        .distinct()
+                        .toList();
                 context.onWarning()
                         .accept(
                                 "the dates before " + tradeDate + " stay open, because bookings still arrive from "
-                                        + SourceActivity.describeSources(activeSources)
+                                        + UnfinishedSource.describeSources(unfinishedSources)
                                         + "; run eod again when they have ended, with --restate to include them in the cut, or pass --confirm to refuse the rest");
                 return Optional.empty();
             }
-            context.sleeper().accept(IDLE_INTERVAL);
+            context.sleeper().accept(UnfinishedSource.IDLE_INTERVAL);
         }
     }
 
@@ -95,7 +97,7 @@ final class ClosingGuard {
             return Optional.of(tradeDate);
         }
         return unfinishedSources.stream()
-                .map(SourceActivity::tradeDate)
+                .map(UnfinishedSource::tradeDate)
                 .min(LocalDate::compareTo)
                 .map(listEndedDates(summary)::floor);
     }
@@ -112,8 +114,8 @@ final class ClosingGuard {
                         <= 1;
     }
 
-    /** Returns the last activity of each source that may have more bookings of an earlier date, as of the last wait. */
-    List<SourceActivity> getUnfinishedSources() {
+    /** Returns each source that may have more bookings of an earlier date, as of the last wait. */
+    List<UnfinishedSource> getUnfinishedSources() {
         return unfinishedSources;
     }
 
@@ -122,15 +124,15 @@ final class ClosingGuard {
         if (unfinishedSources.isEmpty()) {
             return;
         }
-        String cause = "no booking of a later date follows the last one of "
-                + SourceActivity.describeSources(unfinishedSources);
+        String cause = "later-dated bookings do not rule out a backlog of "
+                + UnfinishedSource.describeSources(unfinishedSources);
         context.onWarning()
                 .accept(
                         request.hasOption(Option.CONFIRM)
                                 ? "--confirm closes the dates before " + tradeDate + ", although " + cause
                                         + "; book any backlog with 'load fills --rebook-closed-dates'"
                                 : "dates before " + tradeDate + " stay open, because " + cause
-                                        + "; a later eod closes them once there is one. " + describeRemedy());
+                                        + "; a later eod closes them once they do. " + describeRemedy());
     }
 
     /** Throws {@link EndOfDayException} if the earlier dates that are still open in {@code summary} endanger the heap. */
@@ -144,44 +146,28 @@ final class ClosingGuard {
                     "the extract is complete, but the cluster cannot free the memory and disk space of " + dates.size()
                             + " earlier dates with "
                             + bookingCount + " bookings, which stay open for "
-                            + SourceActivity.describeSources(unfinishedSources) + ". " + describeRemedy());
+                            + UnfinishedSource.describeSources(unfinishedSources) + ". " + describeRemedy());
         }
     }
 
     private String describeRemedy() {
-        return "If these sources have no backlog, run eod again with --finished-sources "
+        return "If these sources have no backlog, run eod again, and for as long as they are silent, with --finished-sources "
                 + unfinishedSources.stream()
-                        .map(activity -> Integer.toString(activity.source()))
+                        .map(unfinished -> Integer.toString(unfinished.source()))
+                        .distinct()
                         .collect(Collectors.joining(","));
     }
 
     /** The back office books interactively, so it has no backlog. */
-    private List<SourceActivity> findUnfinishedSources(LedgerSummary summary) {
-        // An administrator may book a cancel or correction for a source that is down, so only a fill starts its next
-        // date.
-        Map<Integer, LocalDate> lastStartedDates = new TreeMap<>();
-        summary.sources()
-                .forEach(totals -> lastStartedDates.merge(
-                        totals.source(),
-                        totals.tradeDate(),
-                        (earlier, later) -> totals.quantityTotal().signum() > 0 ? later : earlier));
-        return selectLatestBySource(observedActivities.stream()
-                        .filter(activity -> !activity.tradeDate().isBefore(summary.firstOpenDate())
-                                && !activity.tradeDate()
-                                        .isAfter(lastStartedDates.getOrDefault(activity.source(), LocalDate.MAX)))
-                        .toList())
-                .stream()
-                .filter(activity -> activity.tradeDate().isBefore(tradeDate)
-                        && activity.source() != FillId.BACK_OFFICE_SOURCE
-                        && !request.finishedSources().contains(activity.source()))
+    private List<UnfinishedSource> findUnfinishedSources(LedgerSummary summary, List<IntakeStatus> statuses) {
+        List<Integer> knownSources = statuses.stream()
+                .flatMap(status -> status.knownSources().stream())
                 .toList();
-    }
-
-    private static List<SourceActivity> selectLatestBySource(List<SourceActivity> activities) {
-        Map<Integer, SourceActivity> latestBySource = new TreeMap<>();
-        activities.forEach(activity ->
-                latestBySource.merge(activity.source(), activity, BinaryOperator.maxBy(SourceActivity.ARRIVAL_ORDER)));
-        return List.copyOf(latestBySource.values());
+        return UnfinishedSource.listSources(summary, observedActivities, knownSources).stream()
+                .filter(unfinished -> unfinished.tradeDate().isBefore(tradeDate)
+                        && unfinished.source() != FillId.BACK_OFFICE_SOURCE
+                        && !request.finishedSources().contains(unfinished.source()))
+                .toList();
     }
 
     private static NavigableSet<LocalDate> listEndedDates(LedgerSummary summary) {

@@ -79,9 +79,10 @@ public final class Extract {
         return Manifest.readFile(directory.resolve(MANIFEST_NAME)).getTradeDate();
     }
 
-    /** Returns whether back-office bookings of a date that is now closed follow the cut of the extract in {@code directory}. */
-    public static boolean hasLateBackOfficeBookings(Path directory) throws IOException {
-        return Manifest.readFile(directory.resolve(MANIFEST_NAME)).hasLateBackOfficeBookings();
+    /** Returns closed dates of which no back-office booking follows the cut of the extract in {@code directory}. */
+    public static List<LocalDate> listFinalDates(Path directory) throws IOException {
+        Manifest manifest = Manifest.readFile(directory.resolve(MANIFEST_NAME));
+        return manifest.hasLateBackOfficeBookings() ? List.of() : manifest.getClosedDates();
     }
 
     /** Returns the verified {@link TradeDateView} of the complete extract in {@code directory}. */

@@ -167,11 +167,11 @@ public final class Manifest {
         unverifiedDates.stream().map(LocalDate::toString).forEach(json.putArray("unverified_dates")::add);
     }
 
-    void setUnfinishedSources(List<SourceActivity> activities) {
+    void setUnfinishedSources(List<UnfinishedSource> sources) {
         ArrayNode array = json.putArray("unfinished_sources");
-        activities.forEach(activity -> array.addObject()
-                .put("source", activity.source())
-                .put("trade_date", activity.tradeDate().toString()));
+        sources.forEach(unfinished -> array.addObject()
+                .put("source", unfinished.source())
+                .put("trade_date", unfinished.tradeDate().toString()));
     }
 
     void addRetiredInstruments(int count) {

@@ -1,5 +1,6 @@
 package io.ruthven.state;
 
+import io.ruthven.protocol.command.AdvanceLogTime;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Command;
@@ -21,6 +22,7 @@ import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.ReleaseCut;
+import io.ruthven.protocol.command.Resend;
 import io.ruthven.protocol.command.RestoreMarks;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SetRetention;
@@ -64,6 +66,13 @@ final class AdminCommandHandler {
     Result applyAndRecord(Command command, String principal) {
         if (command instanceof DeleteHistory deletion) {
             return recordResult(new DeleteHistory(deletion.position()), deleteHistory(deletion), principal);
+        }
+        if (command instanceof Resend resend) {
+            // No cut depends on it, so its record is that of a command without an effect.
+            return recordResult(
+                    new AdvanceLogTime(),
+                    applyAction(() -> catalogs.setSources(catalogs.getSources().withResend(resend))),
+                    principal);
         }
         Command recorded = command;
         ReferenceCatalog reference = catalogs.getReference();

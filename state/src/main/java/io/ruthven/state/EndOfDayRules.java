@@ -113,6 +113,10 @@ final class EndOfDayRules {
     void applyClosing(CloseDates close) {
         LocalDate tradeDate = close.tradeDate();
         long archivedPosition = Math.max(catalogs.getClosedDates().archivedPosition(), close.archivedPosition());
+        if (log.getVersion() >= 3) {
+            catalogs.setSources(catalogs.getSources()
+                    .withClosing(tradeDate, state.getLedger().getSourceStatistics()));
+        }
         state.getLedger().closeDates(advanceWatermark(tradeDate, archivedPosition, tradeDate), tradeDate);
         catalogs.getMarks().unloadVersionsBefore(cuts.getEndOfDayPositionBefore(tradeDate));
     }

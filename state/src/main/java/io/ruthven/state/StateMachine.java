@@ -25,6 +25,7 @@ import io.ruthven.state.catalog.CutCatalog;
 import io.ruthven.state.catalog.LogState;
 import io.ruthven.state.catalog.MarksCatalog;
 import io.ruthven.state.catalog.ReferenceCatalog;
+import io.ruthven.state.catalog.SourceCatalog;
 import io.ruthven.state.catalog.StoredCatalog;
 import io.ruthven.state.client.ClientCatalog;
 import io.ruthven.state.history.FillHistory;
@@ -284,6 +285,10 @@ public final class StateMachine {
 
     public List<SourceStatistics> getSourceStatistics() {
         return state.getLedger().getSourceStatistics();
+    }
+
+    public SourceCatalog getSources() {
+        return catalogs.getSources();
     }
 
     public LedgerSummary getSummary() {

@@ -35,6 +35,7 @@ import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.ReleaseCut;
+import io.ruthven.protocol.command.Resend;
 import io.ruthven.protocol.command.ResetLogTime;
 import io.ruthven.protocol.command.RestoreMarks;
 import io.ruthven.protocol.command.Retirement;
@@ -117,6 +118,7 @@ final class TinyBookGenerator {
                 new DescribeCut(position, new UUID(1, 2), StateFixture.START_MICROS, ""),
                 new AdvanceLogTime(),
                 new ResetLogTime(),
+                new Resend(LocalDate.of(2026, 3, 3), 1, position, StateFixture.START_MICROS, 1, position),
                 new DismissPending(generateId(), "never sent"),
                 new RestoreMarks(name, 1, false, new byte[1]),
                 new Genesis(new UUID(random.nextLong(), 0), 0, StateMachine.VERSION),

@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -46,20 +45,25 @@ final class BaselineTracker {
     /** By trade date, the back-office bookings whose opening positions the baseline includes. */
     private final Map<LocalDate, SourceStatistics> includedBookings = new HashMap<>();
 
-    /** The earlier dates that were open at the end of day. Once one closes, no cut counts its bookings, so its history is read. */
-    private final Set<LocalDate> unscannedDates = new TreeSet<>();
+    /** Once this date or a later one closes, no cut counts its bookings, so its history is read. */
+    private LocalDate firstUnscannedDate;
+
+    private final LocalDate tradeDate;
 
     /**
      * {@code view} is the trade-date view of the end of day of {@code tradeDate}.
      *
-     * @param scansClosedDates false if no back-office booking of a closed date follows the view
+     * @param finalDates closed dates of which no back-office booking follows the view
      */
-    BaselineTracker(Cut view, LocalDate tradeDate, String currency, boolean scansClosedDates) {
+    BaselineTracker(Cut view, LocalDate tradeDate, String currency, List<LocalDate> finalDates) {
+        this.tradeDate = tradeDate;
         profits = new EndOfDayProfits(view, tradeDate, currency);
+        firstUnscannedDate = view.decodeSources().stream()
+                .map(SourceStatistics::tradeDate)
+                .filter(date -> !finalDates.contains(date))
+                .min(LocalDate::compareTo)
+                .orElse(LocalDate.MAX);
         for (SourceStatistics bookings : view.decodeSources()) {
-            if (scansClosedDates && bookings.tradeDate().isBefore(tradeDate)) {
-                unscannedDates.add(bookings.tradeDate());
-            }
             if (bookings.source() == FillId.BACK_OFFICE_SOURCE
                     && !bookings.tradeDate().isAfter(tradeDate)) {
                 includedBookings.put(bookings.tradeDate(), bookings);
@@ -77,7 +81,10 @@ final class BaselineTracker {
                         new MissingDataException("the end-of-day cut " + endOfDayCut.getPosition() + " was released"))
                 .tradeDate();
         return new BaselineTracker(
-                TradeDateView.computeView(endOfDayCut, tradeDate, createContext(client)), tradeDate, currency, true);
+                TradeDateView.computeView(endOfDayCut, tradeDate, createContext(client)),
+                tradeDate,
+                currency,
+                List.of());
     }
 
     boolean matchesReport(RiskReport report) {
@@ -88,20 +95,27 @@ final class BaselineTracker {
     /** Returns whether back-office bookings that the baseline has not seen, possibly openings, precede the cut. */
     boolean needsHistory(RiskReport report) {
         return report.sources().stream().anyMatch(this::hasNewBookings)
-                || !listNewlyClosedDates(report).isEmpty();
+                || findFirstOpenDate(report).isAfter(firstUnscannedDate);
     }
 
     /** Reads the new back-office bookings. After a failure, the next call continues with the date that failed. */
     void addOpenings(RuthvenClient client, Cut cut, RiskReport report) {
         for (SourceStatistics bookings :
                 report.sources().stream().filter(this::hasNewBookings).toList()) {
+            SourceStatistics included = includedBookings.get(bookings.tradeDate());
             openings.addAll(readOpenings(
-                    createContext(client), bookings.tradeDate(), bookings.firstPosition(), bookings.lastPosition()));
+                    createContext(client),
+                    HistoryFilter.ofDate(bookings.tradeDate()),
+                    included == null ? bookings.firstPosition() : included.lastPosition() + 1,
+                    bookings.lastPosition()));
             includedBookings.put(bookings.tradeDate(), bookings);
         }
-        for (LocalDate date : listNewlyClosedDates(report)) {
-            openings.addAll(readOpenings(createContext(client), date, profits.getPosition() + 1, cut.getPosition()));
-            unscannedDates.remove(date);
+        LocalDate firstOpenDate = findFirstOpenDate(report);
+        if (firstOpenDate.isAfter(firstUnscannedDate)) {
+            HistoryFilter filter =
+                    HistoryFilter.ofDate(firstUnscannedDate).withDates(firstUnscannedDate, firstOpenDate.minusDays(1));
+            openings.addAll(readOpenings(createContext(client), filter, profits.getPosition() + 1, cut.getPosition()));
+            firstUnscannedDate = firstOpenDate;
         }
         if (!report.splits().equals(valuedSplits)) {
             profits.clearOpenings();
@@ -138,11 +152,12 @@ final class BaselineTracker {
         }
     }
 
-    private List<LocalDate> listNewlyClosedDates(RiskReport report) {
-        return unscannedDates.stream()
-                .filter(date -> report.sources().stream()
-                        .noneMatch(source -> source.tradeDate().equals(date)))
-                .toList();
+    /** Returns the first date with a booking in the cut of {@code report}, or else the date after the end of day. */
+    private LocalDate findFirstOpenDate(RiskReport report) {
+        return report.sources().stream()
+                .map(SourceStatistics::tradeDate)
+                .min(LocalDate::compareTo)
+                .orElse(tradeDate.plusDays(1));
     }
 
     private boolean hasNewBookings(SourceStatistics bookings) {
@@ -158,14 +173,14 @@ final class BaselineTracker {
     }
 
     /** Skips the part of the range that the baseline already includes. */
-    private List<Opening> readOpenings(JobContext context, LocalDate date, long firstPosition, long lastPosition) {
-        SourceStatistics included = includedBookings.get(date);
+    private List<Opening> readOpenings(
+            JobContext context, HistoryFilter filter, long firstPosition, long lastPosition) {
         List<Opening> newOpenings = new ArrayList<>();
-        for (HistoryEntry entry : readCandidates(
-                context,
-                date,
-                Math.max(firstPosition, included == null ? 0 : included.lastPosition() + 1),
-                lastPosition)) {
+        for (HistoryEntry entry : readCandidates(context, filter, firstPosition, lastPosition)) {
+            SourceStatistics included = includedBookings.get(entry.getTradeDate());
+            if (included != null && entry.position() <= included.lastPosition()) {
+                continue;
+            }
             FillId id = entry.command() instanceof Reversal reversal
                     ? reversal.originalId()
                     : ((OpeningPosition) entry.command()).id();
@@ -190,29 +205,28 @@ final class BaselineTracker {
         return closedOpeningIds
                 .computeIfAbsent(
                         id.tradeDate(),
-                        date ->
-                                readCandidates(
-                                                context,
-                                                date,
-                                                findFirstPosition(context, date),
-                                                context.readSummary().position())
-                                        .stream()
-                                        .flatMap(entry -> entry.command() instanceof OpeningPosition opening
-                                                ? Stream.of(opening.id())
-                                                : Stream.empty())
-                                        .collect(Collectors.toSet()))
+                        date -> readCandidates(
+                                        context,
+                                        HistoryFilter.ofDate(date),
+                                        findFirstPosition(context, date),
+                                        context.readSummary().position())
+                                .stream()
+                                .flatMap(entry -> entry.command() instanceof OpeningPosition opening
+                                        ? Stream.of(opening.id())
+                                        : Stream.empty())
+                                .collect(Collectors.toSet()))
                 .contains(id);
     }
 
-    /** Returns the opening positions and reversals of {@code date}, without the changes that later splits and expiries add to them. */
+    /** Returns the opening positions and reversals that {@code filter} selects, without the changes that later splits and expiries add to them. */
     private static List<HistoryEntry> readCandidates(
-            JobContext context, LocalDate date, long firstPosition, long lastPosition) {
+            JobContext context, HistoryFilter filter, long firstPosition, long lastPosition) {
         List<HistoryEntry> candidates = new ArrayList<>();
         context.openHistory()
                 .scanRange(
                         firstPosition,
                         lastPosition,
-                        HistoryFilter.ofDate(date),
+                        filter,
                         entries -> entries.stream()
                                 .filter(entry -> !entry.continuation())
                                 .filter(entry -> entry.command() instanceof OpeningPosition

@@ -165,10 +165,7 @@ final class VarCommand extends BaseCommand {
                 : endOfDayDirectory;
         Cut view = Extract.readTradeDateView(directory);
         BaselineTracker tracker = new BaselineTracker(
-                view,
-                Extract.readTradeDate(directory),
-                report.currency(),
-                Extract.hasLateBackOfficeBookings(directory));
+                view, Extract.readTradeDate(directory), report.currency(), Extract.listFinalDates(directory));
         if (!tracker.matchesReport(report)) {
             long expectedPosition = report.cutHeader().previousEndOfDayPosition();
             throw new UsageException(

@@ -18,6 +18,7 @@ import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Expiry;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Status;
 import java.io.IOException;
@@ -35,6 +36,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** Source 7 trades daily. Source 9 is silent, with or without a backlog. */
 class UnfinishedSourceTest {
@@ -195,6 +197,47 @@ class UnfinishedSourceTest {
     }
 
     @Test
+    void keepsADateOpenForASourceThatHasBookedOnlyInClosedDates() throws IOException {
+        applyCommands(client, createSource9Fill(1, "rare"));
+        runTradeDate(2);
+        assertThat(runCommand(2, "--finished-sources=9")).hasSize(1);
+        restartCluster();
+
+        assertThat(runTradeDate(3)).isEmpty();
+        assertThat(runCommand(3, "--finished-sources=9")).hasSize(1);
+        assertThat(runTradeDate(4)).isEmpty();
+
+        applyCommands(client, createSource9Fill(3, "backlog"), createSource9Fill(5, "new"));
+        assertThat(runTradeDate(5)).containsExactly(getDate(3), getDate(4));
+    }
+
+    @Test
+    void keepsADateOpenForASourceThatStoppedWhileSendingNewFillsBesideItsBacklog() throws IOException {
+        // The members of a group have one log time.
+        applyCommands(
+                client,
+                createSource9Fill(2, "new"),
+                new Group(List.of(createSource9Fill(1, "backlog"), createSource9Fill(2, "last"))));
+
+        assertThat(runTradeDate(2)).isEmpty();
+        applyCommands(client, createSource9Fill(1, "rest"));
+        resendFill(createSource9Fill(2, "new"));
+        assertThat(runJob(2)).containsExactly(getDate(1));
+    }
+
+    @Test
+    void interruptedResendOutlastsItsLeader() throws IOException {
+        applyCommands(client, createFill(1, "a", 1), createFill(2, "b", 2));
+        resendFill(createFill(1, "a", 1));
+        assertThat(runJob(2)).isEmpty();
+        restartCluster();
+
+        assertThat(runJob(2)).isEmpty();
+        resendFill(createFill(2, "b", 2));
+        assertThat(runJob(2)).containsExactly(getDate(1));
+    }
+
+    @Test
     @Tag("known-issue")
     void keepsADateOpenForASourceThatHasNeverBooked() throws IOException {
         runTradeDate(1);
@@ -207,6 +250,23 @@ class UnfinishedSourceTest {
 
     private static Fill createSource9Fill(int day, String text) {
         return Fill.of(new FillId(getDate(day), 9, text), 1, 1, ONE, ONE);
+    }
+
+    private void restartCluster() throws IOException {
+        cluster.getCluster().stop();
+        cluster.getCluster().start();
+    }
+
+    /** Returns the dates that the command has closed. */
+    private JsonNode runCommand(int day, String option) {
+        return cluster.runJson(
+                        "eod",
+                        "--trade-date",
+                        getDate(day),
+                        "--output-directory",
+                        directory.resolve(Integer.toString(day)),
+                        option)
+                .get("closed_dates");
     }
 
     private void resendFill(Fill fill) {

@@ -131,6 +131,22 @@ class ValuationTest {
     }
 
     @Test
+    void lateOpeningIsNoProfitOfTheNextDatesRestatedCut() throws IOException {
+        endFirstDate();
+        loadCsv("positions", "account_id,instrument_id,quantity,cash\n2,1,100,-6000\n", "--trade-date=2026-03-02");
+        loadFill("2026-03-03", "next");
+        String output = "--output-directory=" + directory.resolve("next");
+        cluster.runJson("eod", "--trade-date=2026-03-03", output);
+        cluster.runJson("eod", "--trade-date=2026-03-03", output, "--restate");
+        Files.copy(directory.resolve("next/positions.cut"), directory.resolve("book.cut"));
+
+        assertThat(runReport("--eod=" + directory.resolve("eod"))
+                        .at("/firm/profit_since_eod")
+                        .asString())
+                .isEqualTo("0");
+    }
+
+    @Test
     void baselineIsNotReadFromAnotherCluster() throws IOException {
         endFirstDate();
         loadOpening();

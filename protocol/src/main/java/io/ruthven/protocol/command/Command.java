@@ -28,6 +28,7 @@ public sealed interface Command
                 DismissPending,
                 Genesis,
                 ResetLogTime,
+                Resend,
                 Checkpoint,
                 ChecksumReport {
     CommandType getType();

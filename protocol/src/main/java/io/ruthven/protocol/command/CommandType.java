@@ -45,6 +45,7 @@ public enum CommandType {
     ADVANCE_LOG_TIME(45, Category.CUT, 2),
     DELETE_UNUSED_HISTORY(49, Category.ADMINISTRATION, 3),
     FREEZE_DATES(50, Category.ADMINISTRATION, 2),
+    RESEND(51, Category.INTERNAL, 3),
     RESET_LOG_TIME(55, Category.ADMINISTRATION, 2);
 
     /** The unit of authorization. */
@@ -114,7 +115,7 @@ public enum CommandType {
                 false;
             case PUT_INSTRUMENT, PUT_ACCOUNT, MARKS_CHUNK, COMMIT_MARKS, COMMIT_DATED_MARKS -> true;
             case RESTORE_MARKS, DELETE_HISTORY, CREATE_PAST_CUT, DESCRIBE_CUT, ADVANCE_LOG_TIME -> false;
-            case GENESIS, RESET_LOG_TIME, CHECKPOINT, CHECKSUM_REPORT -> false;
+            case GENESIS, RESET_LOG_TIME, CHECKPOINT, CHECKSUM_REPORT, RESEND -> false;
         };
     }
 
@@ -165,6 +166,7 @@ public enum CommandType {
             case GENESIS -> Genesis.decodeBody(reader);
             case CHECKPOINT -> new Checkpoint();
             case RESET_LOG_TIME -> new ResetLogTime();
+            case RESEND -> Resend.decodeBody(reader);
             case CHECKSUM_REPORT -> ChecksumReport.decodeBody(reader);
         });
     }

@@ -3,12 +3,16 @@ package io.ruthven.server.sequencer;
 import io.ruthven.consensus.RaftStatus;
 import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.consensus.VoterState;
+import io.ruthven.protocol.command.Resend;
 import io.ruthven.protocol.wire.IntakeStatus;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.server.store.StateStore;
+import io.ruthven.state.catalog.SourceCatalog;
 import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -21,13 +25,21 @@ record ControlService(
         ReplicaRole role) {
     Response answerRequest(Request request) {
         if (request instanceof Request.GetIntakeStatus) {
-            LocalDate firstOpenDate =
-                    applier.isLoaded() ? applier.getState().getSummary().firstOpenDate() : LocalDate.EPOCH;
-            return new IntakeStatus(
-                    Runtime.getRuntime().maxMemory(),
-                    applier.getProposals().getResends().listResends(firstOpenDate));
+            return getIntakeStatus();
         }
         return request instanceof Request.GetStatus ? getStatus() : role.answerOperatorRequest(request);
+    }
+
+    private IntakeStatus getIntakeStatus() {
+        long maxHeapBytes = Runtime.getRuntime().maxMemory();
+        ResendTracker tracker = applier.getProposals().getResends();
+        if (!applier.isLoaded()) {
+            return new IntakeStatus(maxHeapBytes, tracker.listResends(LocalDate.EPOCH), List.of());
+        }
+        SourceCatalog sources = applier.getState().getSources();
+        List<Resend> resends = new ArrayList<>(sources.getResends());
+        resends.addAll(tracker.listResends(applier.getState().getSummary().firstOpenDate()));
+        return new IntakeStatus(maxHeapBytes, resends, sources.getKnownSources());
     }
 
     private ReplicaStatus getStatus() {

@@ -3,17 +3,23 @@ package io.ruthven.server.sequencer;
 import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.Genesis;
+import io.ruthven.protocol.command.Resend;
 import io.ruthven.runtime.Clock;
 import io.ruthven.runtime.Platform;
 import io.ruthven.server.settings.SequencerSettings;
 import io.ruthven.state.StateMachine;
 import io.ruthven.storage.log.SegmentedLog;
+import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 
-/** Proposes the commands that no client sends: the genesis, a new version, and a checkpoint whenever one is due. */
+/** Proposes the commands that no client sends: the genesis, a new version, a checkpoint whenever one is due, and resends. */
 final class InternalCommandProposer {
+    /** Limits the commands for a source whose duplicates alternate between dates. */
+    private static final long RESEND_INTERVAL_NS = 100_000_000;
+
     private final ReplicatedLog raft;
     private final SegmentedLog log;
     private final Applier applier;
@@ -25,6 +31,7 @@ final class InternalCommandProposer {
     private long checkpointIndex;
     private long proposedTerm;
     private long proposedIndex;
+    private long nextResendNs;
 
     InternalCommandProposer(
             ReplicatedLog raft,
@@ -40,6 +47,7 @@ final class InternalCommandProposer {
         schedule = new CheckpointSchedule(settings);
         clock = platform.getClock();
         random = platform.getRandom();
+        nextResendNs = clock.getMonotonicNs();
     }
 
     /** Records that the applied state is that of a checkpoint. */
@@ -68,6 +76,18 @@ final class InternalCommandProposer {
                         applier.getWatermark().position(), log.getBytesAfter(checkpointIndex), clock.getMonotonicNs())
                 || applier.getState().isCheckpointDue()) {
             proposeCommands(new Checkpoint());
+        } else if (applier.getState().getVersion() >= CommandType.RESEND.getMinVersion()
+                && proposals.getResends().hasUnpolledResends()
+                && clock.getMonotonicNs() - nextResendNs >= 0) {
+            proposeResends();
+        }
+    }
+
+    private void proposeResends() {
+        nextResendNs = clock.getMonotonicNs() + RESEND_INTERVAL_NS;
+        List<Resend> resends = proposals.getResends().pollDateChanges(applier.getState());
+        if (!resends.isEmpty()) {
+            proposeCommands(resends.toArray(Command[]::new));
         }
     }
 

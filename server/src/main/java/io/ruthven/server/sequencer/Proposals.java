@@ -233,6 +233,7 @@ final class Proposals {
             Proposal proposal = outstanding.remove();
             outstandingBytes -= proposal.byteCount;
             amendments.recordDecision(proposal.entryNumber, applied.position());
+            resends.beginProposal(proposal.term, proposal.timestampMicros);
             long nowNs = clock.getMonotonicNs();
             for (SubmittedBatch batch : proposal.batches) {
                 hasUndecidedCut &= !batch.hasCut();
@@ -278,7 +279,8 @@ final class Proposals {
     }
 
     private void proposeOpenEntry() {
-        byte[] bytes = payload.finishEntry(logTimeMicros.getAsLong());
+        open.timestampMicros = logTimeMicros.getAsLong();
+        byte[] bytes = payload.finishEntry(open.timestampMicros);
         open.term = raft.getTerm();
         if (open.byteCount == 0) {
             confirmLeadership(open);
@@ -315,6 +317,7 @@ final class Proposals {
         final List<SubmittedBatch> batches;
         long entryNumber;
         long proposedNs;
+        long timestampMicros;
         long index;
         long term;
         int byteCount;

@@ -2,14 +2,20 @@ package io.ruthven.server.sequencer;
 
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
+import io.ruthven.protocol.command.LedgerSummary;
+import io.ruthven.protocol.command.Resend;
+import io.ruthven.protocol.command.SourceActivity;
 import io.ruthven.protocol.command.Status;
-import io.ruthven.protocol.wire.IntakeStatus.Resend;
+import io.ruthven.state.StateMachine;
 import io.ruthven.state.prepare.PreparedBatch;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Remembers the last duplicate of each trade date and source, so that an end of day sees a source that is resending. */
 final class ResendTracker {
@@ -17,6 +23,8 @@ final class ResendTracker {
 
     private static final class Entry {
         long position;
+        long timestampMicros;
+        long term;
         long sequenceNumber;
     }
 
@@ -24,10 +32,19 @@ final class ResendTracker {
     private final NavigableMap<Long, Entry> entries = new TreeMap<>();
 
     private long resendCount;
+    private long polledResendCount;
+    private long term;
+    private long timestampMicros;
 
     // The latest lookup. Consecutive duplicates mostly have one date and source.
     private long lastKey = NO_KEY;
     private Entry lastEntry = new Entry();
+
+    /** Sets the term and the log time of the duplicates that are recorded next. */
+    void beginProposal(long term, long timestampMicros) {
+        this.term = term;
+        this.timestampMicros = timestampMicros;
+    }
 
     /** Records the duplicates of a decided {@code batch} whose logged commands follow {@code previousPosition}. */
     void recordDuplicates(PreparedBatch batch, long previousPosition) {
@@ -49,6 +66,8 @@ final class ResendTracker {
             lastEntry = entries.computeIfAbsent(key, unused -> new Entry());
         }
         lastEntry.position = position;
+        lastEntry.timestampMicros = timestampMicros;
+        lastEntry.term = term;
         lastEntry.sequenceNumber = ++resendCount;
     }
 
@@ -60,7 +79,34 @@ final class ResendTracker {
                         LocalDate.ofEpochDay(entry.getKey() >>> Short.SIZE),
                         Short.toUnsignedInt(entry.getKey().shortValue()),
                         entry.getValue().position,
+                        entry.getValue().timestampMicros,
+                        entry.getValue().term,
                         entry.getValue().sequenceNumber))
+                .toList();
+    }
+
+    boolean hasUnpolledResends() {
+        return resendCount > polledResendCount;
+    }
+
+    /** Returns the last duplicate of each source whose last activity in {@code state} precedes it and has another date. */
+    List<Resend> pollDateChanges(StateMachine state) {
+        polledResendCount = resendCount;
+        LedgerSummary summary = state.getSummary();
+        Map<Integer, SourceActivity> logged = SourceActivity.selectLatestBySource(
+                SourceActivity.listActivities(summary, state.getSources().getResends()));
+        List<Resend> resends = listResends(summary.firstOpenDate());
+        Map<Integer, SourceActivity> latest = SourceActivity.selectLatestBySource(
+                Stream.concat(logged.values().stream(), resends.stream().map(SourceActivity::of))
+                        .toList());
+        return resends.stream()
+                .filter(resend -> {
+                    SourceActivity previous = logged.get(resend.source());
+                    return resend.source() != FillId.BACK_OFFICE_SOURCE
+                            && previous != null
+                            && !previous.tradeDate().equals(resend.tradeDate())
+                            && SourceActivity.of(resend).equals(latest.get(resend.source()));
+                })
                 .toList();
     }
 

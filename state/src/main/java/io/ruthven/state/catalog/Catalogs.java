@@ -32,6 +32,7 @@ public final class Catalogs {
     private final CheckpointCatalog checkpoints;
     private final List<ChecksumReport> reports = new ArrayList<>();
     private ClosedDates closedDates = ClosedDates.NONE;
+    private SourceCatalog sources = SourceCatalog.EMPTY;
     private PendingAmendments pending = PendingAmendments.EMPTY;
 
     private StoredCatalog stored = new StoredCatalog();
@@ -93,6 +94,14 @@ public final class Catalogs {
     public void setClosedDates(ClosedDates closedDates) {
         this.closedDates = closedDates;
         clients.closeDatesBefore(closedDates.firstOpenEpochDay());
+    }
+
+    public SourceCatalog getSources() {
+        return sources;
+    }
+
+    public void setSources(SourceCatalog sources) {
+        this.sources = sources;
     }
 
     public PendingAmendments getPending() {
@@ -220,6 +229,7 @@ public final class Catalogs {
         copy.reports.addAll(reports);
         copy.closedDates = closedDates;
         copy.pending = pending;
+        copy.sources = sources;
         copy.stored = stored;
         return copy;
     }
@@ -239,6 +249,9 @@ public final class Catalogs {
         }
         closedDates.encode(writer);
         pending.encode(writer);
+        if (log.getVersion() >= 3) {
+            sources.encode(writer);
+        }
     }
 
     public static Catalogs decode(ByteReader reader) {
@@ -259,6 +272,9 @@ public final class Catalogs {
         }
         catalogs.closedDates = ClosedDates.decode(reader);
         catalogs.pending = PendingAmendments.decode(reader);
+        if (log.getVersion() >= 3) {
+            catalogs.sources = SourceCatalog.decode(reader);
+        }
         catalogs.recentCountAtCheckpoint = catalogs.getRecentCount();
         if (log.getVersion() == 1) {
             catalogs.checkpoints.selectVersion1Files(catalogs.cuts, catalogs.closedDates);

@@ -1,0 +1,70 @@
+package io.ruthven.state.catalog;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Resend;
+import io.ruthven.protocol.command.SourceStatistics;
+import io.ruthven.state.collection.PersistentMap;
+import java.time.LocalDate;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** What an end of day must know of the sources beyond their open dates' totals, from version 3 on. Immutable. */
+public final class SourceCatalog {
+    static final SourceCatalog EMPTY = new SourceCatalog(List.of(), new PersistentMap<>());
+
+    private final List<Integer> knownSources;
+
+    /** The key is the epoch day above the source. */
+    private final PersistentMap<Long, Resend> resends;
+
+    private SourceCatalog(List<Integer> knownSources, PersistentMap<Long, Resend> resends) {
+        this.knownSources = knownSources;
+        this.resends = resends;
+    }
+
+    /** Returns, in ascending order, the sources that had a booking at any closing of dates. */
+    public List<Integer> getKnownSources() {
+        return knownSources;
+    }
+
+    /** Returns the last logged resend of each open date and source. */
+    public Collection<Resend> getResends() {
+        return resends.values();
+    }
+
+    public SourceCatalog withResend(Resend resend) {
+        return new SourceCatalog(
+                knownSources, resends.put((resend.tradeDate().toEpochDay() << Short.SIZE) | resend.source(), resend));
+    }
+
+    /** {@code statistics} are those from before the closing of the dates before {@code firstOpenDate}. */
+    public SourceCatalog withClosing(LocalDate firstOpenDate, List<SourceStatistics> statistics) {
+        return of(
+                Stream.concat(knownSources.stream(), statistics.stream().map(SourceStatistics::source))
+                        .distinct()
+                        .sorted()
+                        .toList(),
+                getResends().stream()
+                        .filter(resend -> !resend.tradeDate().isBefore(firstOpenDate))
+                        .toList());
+    }
+
+    void encode(ByteWriter writer) {
+        writer.writeList(knownSources, (source, output) -> output.writeShort(source))
+                .writeList(getResends(), Resend::encodeBody);
+    }
+
+    static SourceCatalog decode(ByteReader reader) {
+        return of(reader.readList(ByteReader::readUnsignedShort), reader.readList(Resend::decodeBody));
+    }
+
+    private static SourceCatalog of(List<Integer> knownSources, List<Resend> resends) {
+        SourceCatalog catalog = new SourceCatalog(knownSources, new PersistentMap<>());
+        for (Resend resend : resends) {
+            catalog = catalog.withResend(resend);
+        }
+        return catalog;
+    }
+}
