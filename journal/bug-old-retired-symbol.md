@@ -12,3 +12,7 @@ consecutive cuts. `RetiredInstrumentFinderTest.searchesTheOnlyCutOfAnOldInstrume
 state were rejected again, because they grow without bound.
 
 **Cost.** An old or misspelt symbol can download 128 cuts instead of 10.
+
+**Considered later, and not built.** A search of every cut makes a misspelt symbol in a marks file take hours to fail, and still misses released cuts. The retirements in the
+history name the right cuts, but with daily expiries those are all of them. A Bloom filter of symbols is bounded, but a false positive skips a misspelt row in silence. Today's
+failure is visible, and removing the symbol from the file ends it.

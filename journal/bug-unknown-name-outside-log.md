@@ -23,6 +23,9 @@ equal quantity and price but another name is `unknown` too; the same fill with I
 
 A model reviewer found that a reused fill ID with another account's name got `unknown`, although no name had moved. A fix compared a booking exactly if it followed
 the last change of any definition. It was undone: a model tester showed that a fill in flight during a rename is logged after it with the old ID, so its unchanged retry
-became a `conflict` in 4 of 5 runs. That is a wrong answer, which `unknown` is not. `HttpApiTest` keeps an expected failure. A fix needs the names in the logged command.
+became a `conflict` in 4 of 5 runs. That is a wrong answer, which `unknown` is not. `HttpApiTest` keeps an expected failure. `retryOfAFillThatRacedARenameIsNoConflict` guards against that fix, by booking the previous ID after a rename.
+
+Three more designs were not built. `sequence` cannot tell a retry from a reuse, because a restarted gateway resends under a new `client_id`. A replicated flag "was ever renamed" is
+exact only for definitions made under version 3, and changes the checkpoint. The names in the logged command are exact, and need a new command type and history record.
 
 The placeholder's instrument ID can be that of a generated cash instrument. By reading, nothing follows: its quantity of zero is what rejects it.
