@@ -346,6 +346,26 @@ class HttpApiTest {
                 .allSatisfy(field -> assertThat(specification).contains(field.group(1) + ":"));
     }
 
+    @Test
+    void deskReadIncludesEveryLetterCase() throws Exception {
+        cluster.loadReferenceData(
+                List.of(new Account(71, "lower", "rates"), new Account(72, "upper", "RATES")), List.of());
+        postFills(1, "/v1/fills", formatBody(formatFill("lower", 71, ""), formatFill("upper", 72, "")), "status");
+
+        for (String desk : List.of("rates", "RATES", "Rates")) {
+            assertThat(reader.sendRequest(1, "/v1/positions?desk=" + desk)
+                            .getJson()
+                            .findValuesAsString("account_name"))
+                    .containsExactly("lower", "upper");
+        }
+    }
+
+    @Test
+    void emptySideIsRefused() throws Exception {
+        gateway.postJson(1, "/v1/fills", formatBody(formatFill("no-side", 1, ", \"side\": \"\"")))
+                .assertError(400, "field side");
+    }
+
     private static List<String> postFills(int replicaId, String path, String body, String resultField)
             throws Exception {
         return gateway.postJson(replicaId, path, body).getJson().findValuesAsString(resultField);

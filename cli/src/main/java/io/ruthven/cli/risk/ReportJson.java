@@ -17,7 +17,6 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -39,7 +38,7 @@ final class ReportJson {
     private final RiskReport report;
     private final EndOfDayBaseline baseline;
     private final @Nullable RiskReport previous;
-    private final Map<String, @Nullable RiskFigures> previousDesks = new HashMap<>();
+    private final Map<String, @Nullable RiskFigures> previousDesks = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
     /** {@code previous} is a report in the same currency to show the changes against. */
     ReportJson(RiskReport report, EndOfDayBaseline baseline, @Nullable RiskReport previous) {

@@ -12,6 +12,7 @@ import io.ruthven.risk.scenario.RetiredInstruments;
 import io.ruthven.risk.scenario.ScenarioSet;
 import io.ruthven.risk.scenario.SplitHistory;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -135,7 +136,7 @@ public final class RiskCalculator {
 
     /** The accounts without a desk form the desk {@link #NO_DESK}. */
     private List<DeskRisk> computeDesks() {
-        Map<String, List<Integer>> membersByDesk = new TreeMap<>();
+        Map<String, List<Integer>> membersByDesk = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         for (int account = 0; account < accounts.length; account++) {
             membersByDesk
                     .computeIfAbsent(portfolio.accounts.get(account).desk(), desk -> new ArrayList<>())
@@ -146,6 +147,7 @@ public final class RiskCalculator {
                         desk.getKey(),
                         desk.getValue().stream().map(portfolio.accounts::get).toList(),
                         describeGroup(desk.getValue(), () -> sumAccounts(desk.getValue()))))
+                .sorted(Comparator.comparing(DeskRisk::desk))
                 .toList();
     }
 

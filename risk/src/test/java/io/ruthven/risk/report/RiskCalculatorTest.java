@@ -280,6 +280,18 @@ class RiskCalculatorTest {
                 .hasMessageContainingAll("profits.csv", "no column besides the date");
     }
 
+    @Test
+    void netsDesksThatDifferOnlyInLetterCase() throws IOException {
+        Instrument stock = book.addStock("A", "10");
+        book.addRow(book.addAccount("Rates"), stock, "12", "0");
+        book.addRow(book.addAccount("RATES"), stock, "-12", "0");
+
+        assertThat(computeReport(null, null).desks()).singleElement().satisfies(desk -> {
+            assertThat(desk.desk()).isEqualTo("Rates");
+            assertThat(desk.figures().valueAtRisk()).isZero();
+        });
+    }
+
     private static void assertAmounts(RiskFigures figures, String profit, String grossExposure, String netExposure) {
         assertThat(figures.amounts().profit()).isEqualByComparingTo(profit);
         assertThat(figures.amounts().grossExposure()).isEqualByComparingTo(grossExposure);

@@ -69,12 +69,8 @@ final class RowScanner {
         if (query.desk().isEmpty()) {
             return accountId -> true;
         }
-        boolean hasExactMatch = reference.getAccounts().stream()
-                .anyMatch(account -> account.desk().equals(query.desk()));
         int[] accountIds = reference.getAccounts().stream()
-                .filter(account -> hasExactMatch
-                        ? account.desk().equals(query.desk())
-                        : account.desk().equalsIgnoreCase(query.desk()))
+                .filter(account -> account.desk().equalsIgnoreCase(query.desk()))
                 .mapToInt(Account::id)
                 .toArray();
         if (accountIds.length == 0) {
