@@ -136,6 +136,10 @@ public final class GatewaySettings {
         validatesChecksum = readFlag(Session.SETTING_VALIDATE_CHECKSUM, true);
         trustsGapFills = readFlag("RuthvenTrustGapFills", false);
         trustsLogout = readFlag("RuthvenTrustLogout", false);
+        if (trustsLogout && readFlag(Session.SETTING_NON_STOP_SESSION, false)) {
+            throw createError("RuthvenTrustLogout=Y is refused with NonStopSession=Y, because nothing then shows that a"
+                    + " Logout is final; remove it, or replace NonStopSession with the venue's StartTime and EndTime");
+        }
         allowsPlaintext = readFlag("RuthvenAllowPlaintext", false);
         checksHostName = readFlag("RuthvenCheckHostName", true);
         String metricsHost =

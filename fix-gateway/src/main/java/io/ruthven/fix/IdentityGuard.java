@@ -1,5 +1,6 @@
 package io.ruthven.fix;
 
+import java.nio.file.Files;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
@@ -29,6 +30,10 @@ final class IdentityGuard {
         if (settings.multilegMode != MultilegMode.UNSET) {
             values.put("RuthvenMultileg", settings.multilegMode.name().toLowerCase(Locale.ROOT));
         }
+        if (!Files.exists(file.path())) {
+            UpgradeGuard.recordUpgrade(settings, cluster);
+            file.writeEntries(Map.of());
+        }
         Map<String, String> recorded = file.readEntries();
         isRecorded = recorded.equals(values);
         // A credential sees only the open dates of its own sources.
@@ -36,6 +41,7 @@ final class IdentityGuard {
         recorded.forEach((key, value) -> {
             if (!value.equals(values.get(key))
                     && (!hasSameSource
+                            || cluster.fetchReferencePosition() == Cluster.UNKNOWN_POSITION
                             || !cluster.fetchStatistics(settings.source).isEmpty())) {
                 throw settings.createError(key + "=" + values.getOrDefault(key, "none")
                         + " is refused, because this session has booked reports with " + value

@@ -38,6 +38,8 @@ record InstrumentKey(int symbolTag, List<Integer> qualifierTags, Set<Integer> co
     /** Regular, cash, T+1 to T+5 and FX spot next. */
     private static final Set<String> REGULAR_SETTLEMENTS = Set.of("0", "1", "2", "3", "4", "5", "9", "C");
 
+    private static final String FUTURE_SETTLEMENT = "6";
+
     /** A week of holidays can delay a settlement that the report calls regular. */
     private static final int MAX_REGULAR_SETTLEMENT_DAYS = 14;
 
@@ -95,8 +97,13 @@ record InstrumentKey(int symbolTag, List<Integer> qualifierTags, Set<Integer> co
         boolean hasForwardPoints = !isLeg
                 && fields.hasTag(Tags.LAST_FORWARD_POINTS)
                 && fields.getDecimal(Tags.LAST_FORWARD_POINTS).signum() != 0;
+        if (date.isEmpty() && type.isEmpty()) {
+            return hasForwardPoints && conditionalTags.contains(Tags.SETTL_TYPE) && mayBeCurrencyForward(fields, isLeg)
+                    ? formatQualifier(Tags.SETTL_TYPE, FUTURE_SETTLEMENT)
+                    : "";
+        }
         if (date.isEmpty()) {
-            return type.isEmpty() || isRegular ? "" : formatQualifier(Tags.SETTL_TYPE, type);
+            return isRegular ? "" : formatQualifier(Tags.SETTL_TYPE, type);
         }
         LocalDate lastSpotDate =
                 tradeDate.plusDays(isRegular ? MAX_REGULAR_SETTLEMENT_DAYS : MAX_UNLABELLED_SETTLEMENT_DAYS);

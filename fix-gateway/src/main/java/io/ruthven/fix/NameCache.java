@@ -1,6 +1,7 @@
 package io.ruthven.fix;
 
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +19,7 @@ final class NameCache {
 
     private volatile MapFile accountMap = MapFile.EMPTY;
     private volatile MapFile symbolMap = MapFile.EMPTY;
+    private volatile @Nullable String mapError;
     private long loadedNs;
 
     NameCache(GatewaySettings settings, Cluster cluster) {
@@ -46,16 +48,24 @@ final class NameCache {
         }
     }
 
-    /** Reloads the reference data and the map files, or returns false within a second of that. A failure keeps the names. */
+    /** Reloads the reference data and the map files, or returns false within a second of that. */
     synchronized boolean reloadNames() {
         if (System.nanoTime() - loadedNs < MIN_RELOAD_INTERVAL_NS) {
             return false;
         }
         try {
             readMaps();
+            mapError = null;
+        } catch (RuntimeException e) {
+            mapError = String.valueOf(e.getMessage());
+            LOG.error("reports are unbooked until the map file is valid: {}", mapError);
+        }
+        try {
             names = loadNames();
         } catch (RuntimeException e) {
-            LOG.warn("cannot reload account names and symbols; keeping the previous ones: {}", e.getMessage());
+            // No batch may use the previous maps.
+            referencePosition = Cluster.UNKNOWN_POSITION;
+            LOG.warn("cannot reload account names and symbols: {}", e.getMessage());
         }
         loadedNs = System.nanoTime();
         return true;
@@ -69,6 +79,7 @@ final class NameCache {
     }
 
     private NameDirectory loadNames() {
-        return NameDirectory.create(accountMap, symbolMap, cluster.fetchAccounts(), cluster.fetchInstruments());
+        return NameDirectory.create(
+                accountMap, symbolMap, mapError, cluster.fetchAccounts(), cluster.fetchInstruments());
     }
 }

@@ -15,18 +15,24 @@ import org.jspecify.annotations.Nullable;
  * Maps the venue's account names and symbols to IDs. Immutable.
  *
  * @param priceFactors what the symbol map multiplies the venue's prices by, for each instrument key that states it
+ * @param mapError why a map file cannot be read, in which case it may override any name
  */
 record NameDirectory(
         Map<String, Integer> accountIds,
         Map<String, Integer> instrumentIds,
         Map<String, BigDecimal> priceFactors,
-        Map<Integer, Instrument> instruments) {
+        Map<Integer, Instrument> instruments,
+        @Nullable String mapError) {
     /** Stands for a name that several IDs share. */
     private static final int AMBIGUOUS = 0;
 
     /** Returns the names of the cluster's reference data, overridden by those of the map files. */
     static NameDirectory create(
-            MapFile accountMap, MapFile symbolMap, List<Account> accounts, List<Instrument> instruments) {
+            MapFile accountMap,
+            MapFile symbolMap,
+            @Nullable String mapError,
+            List<Account> accounts,
+            List<Instrument> instruments) {
         Map<String, Integer> accountIds = new HashMap<>();
         Map<String, Integer> instrumentIds = new HashMap<>();
         accounts.forEach(account -> accountIds.merge(account.name(), account.id(), (first, second) -> AMBIGUOUS));
@@ -38,11 +44,13 @@ record NameDirectory(
                 accountIds,
                 instrumentIds,
                 symbolMap.priceFactors(),
-                instruments.stream().collect(Collectors.toMap(Instrument::id, instrument -> instrument)));
+                instruments.stream().collect(Collectors.toMap(Instrument::id, instrument -> instrument)),
+                mapError);
     }
 
     /** A tag of a repeating group, such as PartyID, must name exactly one account in all its entries. */
     int getAccountId(FieldList fields, int tag) {
+        checkMapFiles();
         Integer id = null;
         for (String name : fields.listTexts(tag)) {
             Integer found = accountIds.get(name);
@@ -57,6 +65,7 @@ record NameDirectory(
     }
 
     int getInstrumentId(FieldList fields, int symbolTag, String key) {
+        checkMapFiles();
         Integer id = instrumentIds.get(key);
         if (id == null || id == AMBIGUOUS || id == MapFile.UNCONFIRMED) {
             String hint = key.equals(fields.getText(symbolTag))
@@ -86,6 +95,12 @@ record NameDirectory(
         } else if (!stated.equals(currency)) {
             throw fields.createError(
                     tag, "is not the instrument's currency " + currency + "; see RuthvenCheckCurrency");
+        }
+    }
+
+    private void checkMapFiles() {
+        if (mapError != null) {
+            throw new UnbookableReportException("correct the map file and replay: " + mapError);
         }
     }
 

@@ -8,7 +8,7 @@ import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Reason;
-import io.ruthven.protocol.command.SourceStatistics;
+import java.time.LocalDate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,6 +19,8 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +40,9 @@ final class OriginalResolver {
     private final Map<FillId, BatchBooking> batchBookings = new HashMap<>();
     private final Map<FillId, CompletableFuture<Optional<Command>>> lookups = new HashMap<>();
     private final Queue<CompletableFuture<Optional<Command>>> recentLookups = new ArrayDeque<>();
+
+    /** The dates of the source's bookings and of the batch, once they were needed. */
+    private final Set<LocalDate> tradeDates = new HashSet<>();
 
     OriginalResolver(Cluster cluster, List<MappedReport> reports) {
         this.cluster = cluster;
@@ -64,6 +69,20 @@ final class OriginalResolver {
         return commands;
     }
 
+    /** Follows {@link #selectCommands}, and returns the new fills of the batch that are booked under another Side code. */
+    Set<FillId> findAliasedFills() {
+        List<BatchBooking> fills = batchBookings.values().stream()
+                .filter(entry -> entry.booking() instanceof Fill)
+                .toList();
+        fills.forEach(fill ->
+                reports.get(fill.reportIndex()).listAliases(fill.booking().id()).forEach(this::startLookup));
+        return fills.stream()
+                .filter(this::followsAlias)
+                .map(fill -> fill.booking().id())
+                .filter(id -> findLoggedBooking(id).isEmpty())
+                .collect(Collectors.toSet());
+    }
+
     /** Returns false if {@code command} is an amendment of an unknown booking. */
     boolean hasOriginal(Command command) {
         Amendment amendment = findAmendment(command);
@@ -82,18 +101,27 @@ final class OriginalResolver {
                 && findLoggedBooking(getId(command)).isEmpty();
     }
 
-    /** Returns why the amendment {@code command} of a group would change the wrong legs, which are matched by number. */
-    Optional<String> findGroupMismatch(Command command) {
+    /** Returns why {@code command}, which is selected for {@code report}, could amend the wrong fill. */
+    Optional<String> findMismatch(MappedReport report, Command command) {
+        Amendment amendment = findAmendment(command);
+        if (amendment == null || (report.aliasCheck() == null && !amendsGroup(command))) {
+            return Optional.empty();
+        }
+        if (hasOriginal(command)) {
+            return findLegMismatch(command);
+        }
+        return amendment.isOriginalDateAssumed()
+                        && isBookedEarlier(report, amendment.originalId())
+                        && findLoggedBooking(amendment.id()).isEmpty()
+                ? Optional.of("rejected: " + Reason.ORIGINAL_DATE_REQUIRED.getDescription())
+                : Optional.empty();
+    }
+
+    /** Legs are matched by their numbers, so an amendment of some of a group's legs would change the wrong ones. */
+    private Optional<String> findLegMismatch(Command command) {
         if (!(command instanceof Group group)
                 || !(group.members().get(group.members().size() - 1) instanceof Amendment lastLeg)) {
             return Optional.empty();
-        }
-        if (!hasOriginal(command)) {
-            return lastLeg.isOriginalDateAssumed()
-                            && awaitsGroup(command)
-                            && isBookedEarlier(AliasCheck.getAliasedId(getFirstBooking(command)))
-                    ? Optional.of("rejected: " + Reason.ORIGINAL_DATE_REQUIRED.getDescription())
-                    : Optional.empty();
         }
         boolean hasEqualLegCount = findBooking(lastLeg.originalId()).isPresent()
                 && ReportMapper.replaceLegNumber(
@@ -106,15 +134,23 @@ final class OriginalResolver {
                         "has another number of legs than its original; amend the legs with ruthven load fills, and dismiss it");
     }
 
-    private boolean isBookedEarlier(FillId id) {
-        return cluster.fetchStatistics(id.source()).stream()
-                .map(SourceStatistics::tradeDate)
+    /** The cluster checks this only for the stated Side code, and not for an amendment that waits in the gateway. */
+    private boolean isBookedEarlier(MappedReport report, FillId id) {
+        if (tradeDates.isEmpty()) {
+            cluster.fetchStatistics(id.source()).forEach(statistics -> tradeDates.add(statistics.tradeDate()));
+            batchBookings.keySet().forEach(batchId -> tradeDates.add(batchId.tradeDate()));
+        }
+        List<FillId> earlierIds = tradeDates.stream()
                 .filter(date -> date.isBefore(id.tradeDate()))
-                .anyMatch(date ->
-                        findBooking(new FillId(date, id.source(), id.text())).isPresent());
+                .map(date -> new FillId(date, id.source(), id.text()))
+                .flatMap(earlierId -> Stream.concat(Stream.of(earlierId), report.listAliases(earlierId).stream()))
+                .toList();
+        earlierIds.forEach(this::startLookup);
+        return earlierIds.stream().anyMatch(earlierId -> findBooking(earlierId).isPresent());
     }
 
     private void startLookups(MappedReport amendment) {
+        startLookup(amendment.getStatedBooking().id());
         FillId originalId = AliasCheck.getAliasedId(amendment.getStatedBooking());
         (batchBookings.containsKey(originalId) ? amendment.listAliases(originalId) : List.of(originalId))
                 .forEach(this::startLookup);
@@ -123,23 +159,38 @@ final class OriginalResolver {
     /** An amendment that preceded its fill may be pending for the wrong Side, and then needs a second identity. */
     private Command selectAmendment(List<Command> candidates) {
         Command stated = candidates.get(0);
-        if (reachesFill(stated)) {
-            return stated;
+        Amendment target = candidates.stream()
+                .filter(this::reachesFill)
+                .findFirst()
+                .map(OriginalResolver::findAmendment)
+                .orElse(null);
+        if (target == null) {
+            return candidates.stream()
+                    .filter(candidate -> hasOriginal(candidate) && isIdAvailable(candidate))
+                    .findFirst()
+                    .orElse(stated);
         }
         Command selected = candidates.stream()
-                .filter(candidate -> reachesFill(candidate) && isIdAvailable(candidate))
+                .filter(candidate ->
+                        AliasCheck.getAliasedId(getFirstBooking(candidate)).equals(target.originalId()))
+                .filter(candidate -> !isPendingForOtherSide(getId(candidate), candidates))
                 .findFirst()
-                .or(() -> candidates.stream()
-                        .filter(candidate -> hasOriginal(candidate) && isIdAvailable(candidate))
-                        .findFirst())
                 .orElse(stated);
         if (!getId(selected).equals(getId(stated))) {
             LOG.warn(
-                    "booking amendment {} as {}, with the Side of its fill; remove the former with ruthven pending dismiss",
+                    "booking amendment {} as {}, which reaches its fill; remove the former with ruthven pending dismiss",
                     getId(stated),
                     getId(selected));
         }
         return selected;
+    }
+
+    private boolean isPendingForOtherSide(FillId id, List<Command> candidates) {
+        return findBooking(id)
+                .filter(booked -> !reachesFill(booked))
+                .filter(booked -> candidates.stream()
+                        .anyMatch(candidate -> getFirstBooking(booked).hasSameContents(getFirstBooking(candidate))))
+                .isPresent();
     }
 
     private boolean reachesFill(Command command) {

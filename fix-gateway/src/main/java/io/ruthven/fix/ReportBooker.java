@@ -3,6 +3,8 @@ package io.ruthven.fix;
 import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CommandType;
+import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
@@ -35,7 +37,8 @@ final class ReportBooker {
     /** The reports of a batch that have had no effect. */
     record Remainder(List<StoredReport> unbooked, List<StoredReport> pending) {}
 
-    private record ResolvedReport(String message, Command command) {}
+    /** With {@code needsAliasCheck}, an older form of {@code command} would book its fill again. */
+    private record ResolvedReport(String message, Command command, boolean needsAliasCheck) {}
 
     private record Submission(ResolvedReport report, CompletableFuture<Result> result) {}
 
@@ -43,6 +46,7 @@ final class ReportBooker {
     private final Cluster cluster;
     private final NameCache names;
     private final IdentityGuard identityGuard;
+    private final UpgradeGuard upgradeGuard;
     private final ExchangeRegistry exchanges;
     private final AtomicLong appliedCount = new AtomicLong();
     private final AtomicLong duplicateCount = new AtomicLong();
@@ -62,11 +66,13 @@ final class ReportBooker {
         this.cluster = cluster;
         this.names = names;
         identityGuard = new IdentityGuard(settings, cluster);
+        upgradeGuard = new UpgradeGuard(settings, cluster);
         exchanges = new ExchangeRegistry(settings);
     }
 
-    /** Ends each wait with an exception after the client's timeout. */
-    void enableReplayMode() {
+    /** Prepares the replay of {@code unbooked}. Each wait then ends with an exception after the client's timeout. */
+    void enableReplayMode(List<StoredReport> unbooked) {
+        upgradeGuard.exemptReports(unbooked);
         isReplay = true;
     }
 
@@ -98,7 +104,9 @@ final class ReportBooker {
         for (int start = 0; start < reports.size(); ) {
             List<MappedReport> chunk = reports.subList(start, findChunkEnd(reports, start));
             bookResolvedReports(
-                    retryRequest("cannot look up the originals of amendments", () -> resolveReports(chunk, remainder)),
+                    retryRequest(
+                            "cannot look up the originals of fills and amendments",
+                            () -> resolveReports(chunk, remainder)),
                     remainder);
             start += chunk.size();
         }
@@ -122,27 +130,38 @@ final class ReportBooker {
     private List<ResolvedReport> resolveReports(List<MappedReport> chunk, Remainder remainder) {
         OriginalResolver resolver = new OriginalResolver(cluster, chunk);
         List<Command> commands = resolver.selectCommands();
-        Optional<String> mismatch = resolver.findGroupMismatch(commands.get(0));
-        if (mismatch.isPresent()) {
-            remainder.unbooked().add(new StoredReport(chunk.get(0).message(), mismatch.get()));
-            return List.of();
+        Set<FillId> aliasedIds =
+                acceptedVersion < CommandType.ALIASED_GROUP.getMinVersion() ? resolver.findAliasedFills() : Set.of();
+        List<ResolvedReport> resolved = new ArrayList<>(chunk.size());
+        Remainder withheld = new Remainder(new ArrayList<>(), new ArrayList<>());
+        for (int index = 0; index < chunk.size(); index++) {
+            MappedReport report = chunk.get(index);
+            Command command = commands.get(index);
+            Optional<String> refusal =
+                    resolver.findMismatch(report, command).or(() -> upgradeGuard.findRefusal(report));
+            if (refusal.isPresent()) {
+                withheld.unbooked().add(new StoredReport(report.message(), refusal.get()));
+            } else if (resolver.awaitsGroup(command)) {
+                withheld.pending().add(new StoredReport(report.message(), AWAITS_GROUP));
+            } else {
+                resolved.add(new ResolvedReport(
+                        report.message(),
+                        report.addAliasCheck(command),
+                        aliasedIds.contains(report.getStatedBooking().id())));
+            }
         }
-        if (resolver.awaitsGroup(commands.get(0))) {
-            remainder.pending().add(new StoredReport(chunk.get(0).message(), AWAITS_GROUP));
-            return List.of();
-        }
-        return IntStream.range(0, chunk.size())
-                .mapToObj(index -> new ResolvedReport(
-                        chunk.get(index).message(), chunk.get(index).addAliasCheck(commands.get(index))))
-                .toList();
+        remainder.unbooked().addAll(withheld.unbooked());
+        remainder.pending().addAll(withheld.pending());
+        return resolved;
     }
 
     private void bookResolvedReports(List<ResolvedReport> reports, Remainder remainder) {
         maxVersion = Integer.MAX_VALUE;
         List<ResolvedReport> unsent = new ArrayList<>();
         for (ResolvedReport report : reports) {
-            Command command = downgradeCommand(report.command(), maxVersion);
-            unsent.add(new ResolvedReport(report.message(), command));
+            Command command =
+                    report.needsAliasCheck() ? report.command() : downgradeCommand(report.command(), maxVersion);
+            unsent.add(new ResolvedReport(report.message(), command, report.needsAliasCheck()));
             // A command that the cluster's version lacks is submitted again in an older form, before any later one.
             if (command.getMinVersion() > acceptedVersion) {
                 awaitResults(submitReports(unsent), remainder);
@@ -166,7 +185,7 @@ final class ReportBooker {
         if (!resolver.hasOriginal(candidate)) {
             return Optional.of(pending);
         }
-        Optional<String> mismatch = resolver.findGroupMismatch(candidate);
+        Optional<String> mismatch = resolver.findMismatch(reports.get(0), candidate);
         if (mismatch.isPresent()) {
             return Optional.of(new StoredReport(pending.message(), mismatch.get()));
         }
@@ -183,8 +202,7 @@ final class ReportBooker {
     private static String describeFailure(Command command, Result result) {
         String description = result.status().getLabel() + ": " + result.reason().getDescription();
         return result.reason() == Reason.AMBIGUOUS_ALIAS
-                ? description + "; compare it with the booking at position " + result.position()
-                        + ", book it with ruthven load fills as "
+                ? description + "; book it with ruthven load fills as "
                         + MappedReport.listMembers(command).get(0).id().text() + " if it is missing, and dismiss it"
                 : description;
     }
@@ -248,7 +266,9 @@ final class ReportBooker {
             acceptedVersion =
                     Math.max(acceptedVersion, submission.report().command().getMinVersion());
         }
-        result = resubmitOlderForms(submission.report().command(), result);
+        result = submission.report().needsAliasCheck() && lacksVersion(result)
+                ? Result.ofRejected(Reason.AMBIGUOUS_ALIAS)
+                : resubmitOlderForms(submission.report().command(), result);
         if (result.isSuccess()) {
             identityGuard.recordSettings();
         }
@@ -278,14 +298,16 @@ final class ReportBooker {
 
     /** Returns {@code result}, unless it shows that the cluster's version lacks {@code command}. */
     private Result resubmitOlderForms(Command command, Result result) {
-        if (result.status() != Status.REJECTED
-                || !VERSION_REASONS.contains(result.reason())
-                || command.getMinVersion() == 1) {
+        if (!lacksVersion(result) || command.getMinVersion() == 1) {
             return result;
         }
         maxVersion = command.getMinVersion() - 1;
         Command olderForm = downgradeCommand(command, command.getMinVersion() - 1);
         return resubmitOlderForms(olderForm, Futures.awaitResult(cluster.submit(olderForm)));
+    }
+
+    private static boolean lacksVersion(Result result) {
+        return result.status() == Status.REJECTED && VERSION_REASONS.contains(result.reason());
     }
 
     private void awaitRetry(String problem, boolean isRetriable) {

@@ -118,9 +118,7 @@ final class ReportMapper {
         checkCompId(body, Tags.SENDER_COMP_ID, settings.sessionId.getTargetCompID());
         checkCompId(body, Tags.TARGET_COMP_ID, settings.sessionId.getSenderCompID());
         boolean isWrapperCopy = hasCopyFlag(body);
-        if (body.getText(Tags.MSG_TYPE).equals(XML_MESSAGE)) {
-            body = unwrapMessage(body);
-        }
+        body = unwrapMessage(body);
         String messageType = body.getText(Tags.MSG_TYPE);
         if (INFORMATIONAL_TYPES.contains(messageType)) {
             return Optional.empty();
@@ -147,7 +145,11 @@ final class ReportMapper {
                 || message.findText(Tags.POSS_RESEND).equals("Y");
     }
 
-    private static FieldList unwrapMessage(FieldList wrapper) {
+    /** Returns {@code wrapper} itself unless it is an XML message. */
+    static FieldList unwrapMessage(FieldList wrapper) {
+        if (!wrapper.getText(Tags.MSG_TYPE).equals(XML_MESSAGE)) {
+            return wrapper;
+        }
         String data = wrapper.getText(Tags.XML_DATA);
         if (!data.startsWith(WRAPPER_START)
                 || data.indexOf(WRAPPER_END) != Math.max(0, data.length() - WRAPPER_END.length())) {
@@ -213,8 +215,10 @@ final class ReportMapper {
             return List.of(stated);
         }
         List<IdSides> candidates = new ArrayList<>(List.of(stated));
-        listEquivalentSides(body).forEach(other -> candidates.add(new IdSides(side, other)));
-        listEquivalentSides(body).forEach(other -> candidates.add(new IdSides(other, other)));
+        List<String> sides = listEquivalentSides(body);
+        sides.forEach(original -> candidates.add(new IdSides(side, original)));
+        sides.forEach(original -> candidates.add(new IdSides(original, original)));
+        sides.forEach(own -> sides.forEach(original -> candidates.add(new IdSides(own, original))));
         return candidates.stream().distinct().toList();
     }
 

@@ -192,9 +192,7 @@ final class SequenceStore implements MessageStore {
     /** Ignores a Logout before the scheduled end, as at a restart of the venue, because more reports may follow it. */
     void markComplete() {
         Calendar now = SystemTime.getUtcCalendar();
-        if (schedule.isNonStopSession()
-                || !schedule.isSameSession(
-                        now, SystemTime.getUtcCalendar(now.getTimeInMillis() + END_TIME_TOLERANCE_MS))) {
+        if (!schedule.isSameSession(now, SystemTime.getUtcCalendar(now.getTimeInMillis() + END_TIME_TOLERANCE_MS))) {
             phase = Phase.COMPLETE;
         }
     }

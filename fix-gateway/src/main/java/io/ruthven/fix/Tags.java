@@ -20,6 +20,7 @@ final class Tags {
     static final int POSS_DUP_FLAG = 43;
     static final int SECURITY_ID = 48;
     static final int SENDER_COMP_ID = 49;
+    static final int SENDING_TIME = 52;
     static final int SIDE = 54;
     static final int SYMBOL = 55;
     static final int TARGET_COMP_ID = 56;
@@ -28,6 +29,7 @@ final class Tags {
     static final int SETTL_DATE = 64;
     static final int TRADE_DATE = 75;
     static final int POSS_RESEND = 97;
+    static final int ORIG_SENDING_TIME = 122;
     static final int EXEC_TYPE = 150;
     static final int LEAVES_QTY = 151;
     static final int SECURITY_TYPE = 167;

@@ -95,11 +95,13 @@ record TransportSecurity(GatewaySettings settings) {
         }
     }
 
+    /** Through a proxy, QuickFIX/J connects only to the first host. */
     private List<String> listHosts() throws ConfigError {
         Properties properties = getProperties();
         return properties.stringPropertyNames().stream()
                 .filter(key -> key.startsWith(Initiator.SETTING_SOCKET_CONNECT_HOST))
                 .sorted()
+                .limit(properties.containsKey(Initiator.SETTING_PROXY_TYPE) ? 1 : Integer.MAX_VALUE)
                 .map(key -> properties.getProperty(key).strip())
                 .toList();
     }

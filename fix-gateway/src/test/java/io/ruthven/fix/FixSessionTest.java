@@ -14,16 +14,20 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quickfix.SystemTime;
+import quickfix.SystemTimeSource;
 
 /** Plays the venue byte by byte against an initiating gateway. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -118,14 +122,21 @@ class FixSessionTest {
         assertThat(openStore().listGaps()).singleElement().asString().contains("messages from 4", "too low");
     }
 
+    @Test
+    void trustedLogoutNeedsASchedule() {
+        assertThatThrownBy(() -> GatewayFixture.loadSettings(directory, "RuthvenTrustLogout=Y"))
+                .hasMessageContainingAll("RuthvenTrustLogout=Y", "NonStopSession=Y", "EndTime");
+    }
+
     @ParameterizedTest
-    @CsvSource({"5,RuthvenTrustLogout=Y,0", "5,'',1", "0,RuthvenTrustLogout=Y,1"})
-    void resetIsAGapUnlessATrustedVenueLoggedOut(String lastMessageType, String setting, int expectedGapCount)
+    @CsvSource({"5,Y,0", "5,N,1", "0,Y,1"})
+    void resetIsAGapUnlessATrustedVenueLoggedOut(String lastMessageType, String trustsLogout, int expectedGapCount)
             throws Exception {
-        try (ScriptedVenue venue = new ScriptedVenue(directory, cluster, setting).acceptLogon(1)) {
+        try (ScriptedVenue venue = startBeforeEndTime(trustsLogout).acceptLogon(1)) {
             venue.sendMessage(lastMessageType, 2, "");
             if (lastMessageType.equals("5")) {
                 venue.awaitDisconnect();
+                setSessionTime("16:59:58");
                 venue.acceptConnection();
             }
             venue.sendMessage("A", 1, "98=0|108=30|141=Y|");
@@ -135,9 +146,9 @@ class FixSessionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"'',1", "RuthvenTrustLogout=Y,0"})
-    void resetInTheFirstLogonOfASequenceIsAGap(String setting, int expectedGapCount) throws Exception {
-        try (ScriptedVenue venue = new ScriptedVenue(directory, cluster, setting)) {
+    @CsvSource({"N,1", "Y,0"})
+    void resetInTheFirstLogonOfASequenceIsAGap(String trustsLogout, int expectedGapCount) throws Exception {
+        try (ScriptedVenue venue = startBeforeEndTime(trustsLogout)) {
             venue.acceptConnection();
             venue.sendMessage("A", 1, "98=0|108=30|141=Y|");
             venue.awaitDelivery(2);
@@ -279,6 +290,38 @@ class FixSessionTest {
         }
         openStore().setSequenceNumbers(nextInbound, 1);
         assertThat(openStore().listGaps()).singleElement().asString().contains("messages from 3");
+    }
+
+    @AfterEach
+    void restoreClock() {
+        SystemTime.setTimeSource(null);
+    }
+
+    private ScriptedVenue startBeforeEndTime(String trustsLogout) throws IOException {
+        setSessionTime("16:59:52");
+        return new ScriptedVenue(
+                directory,
+                cluster,
+                "NonStopSession=N",
+                "StartTime=09:00:00",
+                "EndTime=17:00:00",
+                "RuthvenTrustLogout=" + trustsLogout);
+    }
+
+    /** Stops QuickFIX/J's clock at {@code time} in UTC. */
+    private static void setSessionTime(String time) {
+        LocalDateTime now = LocalDateTime.parse("2026-03-03T" + time);
+        SystemTime.setTimeSource(new SystemTimeSource() {
+            @Override
+            public long getTime() {
+                return now.toInstant(ZoneOffset.UTC).toEpochMilli();
+            }
+
+            @Override
+            public LocalDateTime getNow() {
+                return now;
+            }
+        });
     }
 
     private ScriptedVenue startSession(int logonNumber) throws IOException {

@@ -19,7 +19,6 @@ import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -290,15 +289,22 @@ class ReportBookerTest {
                 .isEqualTo(createId("E1:5"));
     }
 
-    @Test
-    void runningGatewayChecksSideCodesOnceVersion3IsActive() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void repeatWithAnotherSellCodeIsUnbookedUntilVersion3IsActive(int version) throws Exception {
         ReportBooker booker = createBooker();
-        cluster.version = 2;
-        bookReports(booker, FILL, "17=E1|37=A|150=F|" + SHORT_SALE);
+        cluster.version = version;
+        assertThat(bookReports(booker, "17=E1|37=A|150=F|" + SHORT_SALE, "17=E1|37=A|150=F|" + SALE))
+                .hasSize(1);
+        assertThat(bookReports(booker, "17=E1|37=A|150=F|" + SALE, FILL))
+                .singleElement()
+                .asString()
+                .contains("another side code");
         cluster.version = 3;
 
-        assertThat(bookReports(booker, "17=E1|37=A|150=F|" + SALE)).hasSize(1);
-        assertThat(cluster.appliedIds).containsExactly("E1:1", "E1:5");
+        assertThat(bookReports(booker, "17=E2|37=A|150=F|" + SHORT_SALE, "17=E2|37=A|150=F|" + SALE))
+                .isEmpty();
+        assertThat(cluster.appliedIds).containsExactly("E1:5", "E1:1", "E2:5");
     }
 
     /** The file's writer has stalled within the factor 0.25 since before the gateway's start. */
@@ -345,17 +351,109 @@ class ReportBookerTest {
         assertThat(cluster.appliedIds.indexOf("4096:1")).isEqualTo(4096);
     }
 
-    /** Releases 0.1.0 and 0.2.0 wrote no identity file. */
-    @Test
-    @Tag("known-issue")
-    void idSettingsCannotChangeTogetherWithTheUpgrade() throws Exception {
-        bookReports(createBooker(), FILL);
-        Files.delete(directory.resolve("store/FIX.4.4-FIRM-VENUE.identity"));
-        bookReports(createBooker("RuthvenFillIdTags=17,55"), "97=Y|" + FILL);
+    @ParameterizedTest
+    @CsvSource({
+        "'17,54','17,55',97=Y|52=20260303-16:00:00|",
+        "'17,55','17,54',43=Y|52=20260303-16:00:00|122=20260303-14:59:59.998|",
+        "'17,54','17,54,55',52=20260303-14:59:58|"
+    })
+    void idSettingsCannotChangeTogetherWithTheUpgrade(String oldTags, String newTags, String header) throws Exception {
+        bookWithEarlierRelease("RuthvenFillIdTags=" + oldTags);
+        bookReports(createBooker("RuthvenFillIdTags=" + newTags), "17=E2|150=F|" + PURCHASE);
 
-        assertThatThrownBy(() -> assertThat(cluster.appliedIds).containsExactly("E1:1"))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("E1:IBM");
+        assertThat(bookReports(
+                        createBooker("RuthvenFillIdTags=" + newTags), "97=Y|17=E2|150=F|" + PURCHASE, header + FILL))
+                .singleElement()
+                .asString()
+                .contains("other ID settings");
+        assertThat(cluster.appliedIds).hasSize(2);
+    }
+
+    @Test
+    void upgradeWithUnchangedSettingsBooksTheMissedReports() throws Exception {
+        bookWithEarlierRelease("");
+
+        assertThat(bookReports(
+                        createBooker(),
+                        "43=Y|122=20260303-15:00:00|17=E2|150=F|" + PURCHASE,
+                        "97=Y|17=E3|150=F|" + PURCHASE.replace("20260303", "20260304"),
+                        "43=Y|122=20260303-14:59:00|" + FILL,
+                        "43=Y|122=20260303-14:59:01|17=E4|150=F|" + PURCHASE))
+                .isEmpty();
+        assertThat(cluster.appliedIds).containsExactly("E1:1", "E2:1", "E3:1", "E4:1");
+    }
+
+    @Test
+    void replayBooksAnUnverifiedResendOnlyAfterConfirmation() throws Exception {
+        bookWithEarlierRelease("");
+        GatewayStore store = bookAndResolveReports("", "97=Y|17=E2|150=F|" + PURCHASE);
+        store.unbooked.addReports(List.of(
+                new StoredReport(frameReport("52=20260303-14:00:00|17=E3|150=F|" + PURCHASE), "names no instrument")));
+
+        assertThat(store.replayReports(cluster)).isEqualTo(new ReportCounts(1, 0, 0, 1));
+        Files.delete(directory.resolve("store/FIX.4.4-FIRM-VENUE.upgrade"));
+        assertThat(store.replayReports(cluster)).isEqualTo(new ReportCounts(1, 0, 0, 0));
+    }
+
+    /** Releases 0.1.0 and 0.2.0 wrote no identity file. */
+    private void bookWithEarlierRelease(String setting) throws IOException {
+        bookReports(createBooker(setting), FILL);
+        SessionStateFile.open(GatewayFixture.loadSettings(directory)).close();
+        Files.delete(directory.resolve("store/FIX.4.4-FIRM-VENUE.identity"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "195=0.0002,'',false",
+        "195=0,'',true",
+        "63=0|195=0.0002,'',true",
+        "195=0.0002,RuthvenIgnoredTags=63,true"
+    })
+    void forwardPointsWithoutASettlementLackTheSpotKey(String fields, String setting, boolean isSpot) throws Exception {
+        assertThat(bookReports(createBooker(setting), FILL.replace("IBM", "EUR/USD") + fields + "|"))
+                .hasSize(isSpot ? 0 : 1)
+                .allMatch(reason -> reason.contains("EUR/USD|63=6"));
+    }
+
+    @Test
+    void invalidMapFileSuspendsTheOldNames() throws Exception {
+        writeOldSymbolMap("IBM,10,\n");
+        GatewaySettings settings = GatewayFixture.loadSettings(directory, SYMBOL_MAP);
+        NameCache names = new NameCache(settings, cluster);
+        ReportBooker booker = new ReportBooker(settings, cluster, names);
+
+        writeOldSymbolMap("IBM,11,\nKO,,\n");
+        waitUntil(names::reloadNames);
+        assertThat(bookReports(booker, FILL)).singleElement().asString().contains("symbols.csv", "instrument_id");
+
+        writeOldSymbolMap("IBM,11,\n");
+        waitUntil(names::reloadNames);
+        bookReports(booker, FILL);
+        assertThat(getExecution("E1:1").instrumentId()).isEqualTo(11);
+    }
+
+    /** The first amendment waits for a plain sale, and the second for the first. */
+    @Test
+    void earlyAmendmentsWithAlternatingSellCodesReachTheirFill() throws Exception {
+        GatewayStore store = bookAndResolveReports(
+                "", "17=K1|19=E1|150=G|" + SALE, "17=C1|19=K1|150=H|" + SHORT_SALE, "17=E1|150=F|" + SHORT_SALE);
+        assertThat(store.replayReports(cluster).unbooked()).isZero();
+
+        ReportBooker booker = createBooker();
+        bookReports(booker, "17=E1|150=F|" + SHORT_SALE, "17=C1|19=K1|150=H|" + SHORT_SALE);
+        assertThat(booker.getCounts()).isEqualTo(new ReportCounts(0, 2, 0, 0));
+        assertThat(booker.getCancelledCount()).isOne();
+    }
+
+    @Test
+    void correctionThatReusesAnExecIdIsAConflictUnderAnotherSellCodeToo() throws Exception {
+        String correction = "17=K1|19=E1|150=G|" + SALE;
+        bookReports(createBooker(), "17=E1|150=F|" + SHORT_SALE, correction);
+
+        assertThat(bookReports(createBooker(), correction.replace("32=100", "32=7")))
+                .singleElement()
+                .asString()
+                .startsWith("conflict");
     }
 
     @ParameterizedTest
@@ -436,6 +534,19 @@ class ReportBookerTest {
 
         assertThat(cluster.appliedIds).doesNotContain("S2:1#1");
         assertThat(store.listUnbooked()).singleElement().asString().contains("earlier trade date");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void correctionOfAnEarlierDatesShortSaleDoesNotWaitForTodaysSale(boolean isFillInBatch) throws Exception {
+        String fill = "17=E1|150=F|" + SHORT_SALE.replace("20260303", "20260302");
+        bookReports(createBooker(), isFillInBatch ? FILL : fill);
+
+        assertThat(bookReports(createBooker(), isFillInBatch ? fill : FILL, "17=K1|19=E1|150=G|" + SALE))
+                .singleElement()
+                .asString()
+                .contains("earlier trade date");
+        assertThat(cluster.appliedIds).doesNotContain("K1:2");
     }
 
     /** Books each report as a batch, and then resolves the pending amendments. */

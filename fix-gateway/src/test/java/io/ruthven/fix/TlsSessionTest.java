@@ -121,6 +121,39 @@ class TlsSessionTest {
         }
     }
 
+    /** The proxy runs on the second configured host, and the tunnel leads to the first. */
+    @ParameterizedTest
+    @CsvSource({"name,true", "address,false"})
+    void initiatorVerifiesTheTargetOfItsProxy(String keyStoreName, boolean isAccepted, @TempDir Path directory)
+            throws Exception {
+        try (ServerSocket proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            RunningGateway gateway = RunningGateway.start(
+                    GatewayFixture.loadInitiatorSettings(
+                            directory,
+                            proxy.getLocalPort(),
+                            "SocketConnectHost=localhost",
+                            "SocketConnectHost1=127.0.0.1",
+                            "SocketConnectPort1=1",
+                            "ProxyType=http",
+                            "ProxyHost=127.0.0.1",
+                            "ProxyPort=" + proxy.getLocalPort(),
+                            "SocketUseSSL=Y",
+                            "SocketTrustStore=" + keyDirectory.resolve(keyStoreName),
+                            "SocketTrustStorePassword=" + PASSWORD),
+                    new GatewayFixture());
+            try (gateway;
+                    Socket tunnel = proxy.accept()) {
+                assertThat(new Scanner(tunnel.getInputStream(), StandardCharsets.ISO_8859_1)
+                                .findWithinHorizon("(?s)^.*?\r\n\r\n", 0))
+                        .containsPattern("^CONNECT \\S+:" + proxy.getLocalPort() + " ");
+                tunnel.getOutputStream().write("HTTP/1.1 200 OK\r\n\r\n".getBytes(StandardCharsets.ISO_8859_1));
+                Socket venue = createContext(keyStoreName).getSocketFactory().createSocket(tunnel, null, true);
+                Scanner input = new Scanner(venue.getInputStream(), StandardCharsets.ISO_8859_1);
+                assertThat(input.findWithinHorizon("\00135=A\001", 0) != null).isEqualTo(isAccepted);
+            }
+        }
+    }
+
     @Test
     void refusesAMissingTrustStore(@TempDir Path directory) throws Exception {
         GatewaySettings settings = GatewayFixture.loadInitiatorSettings(

@@ -73,6 +73,9 @@ class FixGatewayProcessTest {
 
     private int reportCount;
 
+    /** Whether the gaps that {@code RuthvenTrustLogout=Y} omits may account for a report. */
+    private boolean acceptsGapsAfterLogout;
+
     @TempDir
     Path directory;
 
@@ -172,7 +175,8 @@ class FixGatewayProcessTest {
                         RuthvenClient.connect(fixture.getCluster().getConfigFile());
                 Venue venue = new Venue("FIX.4.4", "initiator", getFixPort(client))) {
             Path settings = prepareSession(fixture, "FIX.4.4", "acceptor", getFixPort(client));
-            Files.writeString(settings, "RuthvenTrustLogout=N\nRuthvenResendTimeout=1\n", StandardOpenOption.APPEND);
+            acceptsGapsAfterLogout = true;
+            Files.writeString(settings, "RuthvenResendTimeout=1\n", StandardOpenOption.APPEND);
             startGateway(fixture, settings, venue);
             for (SessionEvent event : events) {
                 Failure failure = Failure.values()[random.nextInt(Failure.values().length)];
@@ -273,7 +277,7 @@ class FixGatewayProcessTest {
         OffsetDateTime start = end.plusSeconds(2);
         Files.writeString(
                 settings,
-                "NonStopSession=N\nStartTime=%tT\nEndTime=%tT\n".formatted(start, end),
+                "RuthvenTrustLogout=Y\nNonStopSession=N\nStartTime=%tT\nEndTime=%tT\n".formatted(start, end),
                 StandardOpenOption.APPEND);
         venue.scheduleBreak(new VenueSchedule.Break(end.toInstant(), start.toInstant()));
         startGateway(fixture, settings, venue);
@@ -373,6 +377,8 @@ class FixGatewayProcessTest {
                         .isTrue();
                 assertThat(store.get("gaps").values())
                         .as("gaps that cover %s, number %d", executionId, sequenceNumber)
+                        .filteredOn(gap -> acceptsGapsAfterLogout
+                                || !gap.get("reason").asString().contains("RuthvenTrustLogout"))
                         .anyMatch(gap -> coversNumber(gap, sequenceNumber));
             }
         });
@@ -403,7 +409,7 @@ class FixGatewayProcessTest {
         return Files.writeString(
                 directory.resolve("session.cfg"),
                 Venue.formatSettings(version, gatewayRole, port, "FIRM", "VENUE")
-                        + "FileStorePath=store\nRuthvenSource=7\nRuthvenTrustLogout=Y\n");
+                        + "FileStorePath=store\nRuthvenSource=7\n");
     }
 
     /** Pauses the leader first, so that the gateway dies holding reports that the cluster has not committed. */
