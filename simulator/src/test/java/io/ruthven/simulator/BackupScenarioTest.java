@@ -116,6 +116,24 @@ class BackupScenarioTest {
                 .isEqualTo(oldCut.getChecksum());
     }
 
+    @Test
+    void sourceThatFreezesCostsOneTimeoutForAllFiles() {
+        Scenario scenario = new Scenario(3);
+        cluster = scenario.cluster;
+        operator = scenario.client;
+        scenario.commitFills(10 * Scenario.CHECKPOINT_COMMAND_COUNT);
+        long minPosition = scenario.submitCommand(new Checkpoint()).position();
+        CompletableFuture<Optional<Long>> download = startDownload(minPosition);
+        cluster.runUntil(
+                "the first file",
+                () -> !backupDisk.listFiles(SealedFileNames.CHECKPOINTS).isEmpty());
+        scenario.followers.get(0).getProcess().setPaused(true);
+
+        cluster.runFor(Duration.ofSeconds(8));
+
+        assertThat(download).isCompletedWithValue(Optional.of(minPosition));
+    }
+
     /** The workload continues, and a source loses power, during the download. */
     @ParameterizedTest
     @MethodSource("listSeeds")

@@ -7,17 +7,24 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The listings of the replicas that answered, the busy ones last. */
-record Offers(List<Offer> offers) {
+/**
+ * The listings of the replicas that answered, the busy ones last.
+ *
+ * @param failedSources those of {@link #listSources} that have supplied nothing of a file
+ */
+record Offers(List<Offer> offers, Set<FileSource> failedSources) {
     private static final Logger LOG = LoggerFactory.getLogger(Offers.class);
 
     /** What one replica offers. */
@@ -32,8 +39,33 @@ record Offers(List<Offer> offers) {
                 .whenComplete((result, error) -> executor.execute(() -> callback.accept(sortReplies(replies))));
     }
 
+    /** Returns the sources for one file. A failed one comes last, because it could otherwise cost a timeout for each file. */
     List<FileSource> listSources() {
-        return offers.stream().map(Offer::source).toList();
+        return offers.stream()
+                .map(Offer::source)
+                .sorted(Comparator.comparing(List.copyOf(failedSources)::contains))
+                .map(this::trackFailures)
+                .toList();
+    }
+
+    private FileSource trackFailures(FileSource source) {
+        AtomicBoolean hasSupplied = new AtomicBoolean();
+        return request -> {
+            CompletableFuture<byte[]> response = new CompletableFuture<>();
+            var unused = source.sendRequest(request).whenComplete((bytes, error) -> {
+                if (error == null) {
+                    hasSupplied.set(true);
+                    failedSources.remove(source);
+                    response.complete(bytes);
+                } else {
+                    if (!hasSupplied.get()) {
+                        failedSources.add(source);
+                    }
+                    response.completeExceptionally(error);
+                }
+            });
+            return response;
+        };
     }
 
     /** Returns the newest checkpoint whose file {@link #findFile} identifies, or the empty one. */
@@ -74,6 +106,6 @@ record Offers(List<Offer> offers) {
             }
         }
         offers.sort(Comparator.comparing(offer -> offer.listing.isBusy()));
-        return new Offers(offers);
+        return new Offers(offers, new CopyOnWriteArraySet<>());
     }
 }
