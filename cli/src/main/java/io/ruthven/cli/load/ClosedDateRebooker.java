@@ -94,7 +94,7 @@ final class ClosedDateRebooker implements CommandSpool.Visitor {
     /** The trades of closed dates in the input that nothing prevents from being booked. */
     private final Set<FillId> rebookableIds = new HashSet<>();
 
-    /** Reads the history from the first closed date that {@code input} names. */
+    /** Reads the history from the first date that {@code input} names. */
     ClosedDateRebooker(
             BookingScanner scanner,
             int stateMachineVersion,
@@ -120,18 +120,20 @@ final class ClosedDateRebooker implements CommandSpool.Visitor {
                 .forEach(pending -> addAmendedOriginal(pending.amendment()));
 
         Set<FillId> inputIds = new HashSet<>();
+        Set<FillId> allIds = new HashSet<>();
         Set<Long> rowKeys = new HashSet<>();
         forEachCommand(input, trades -> {
             List<FillId> ids = trades.stream()
                     .flatMap(trade -> Stream.of(trade.id(), getUnitsId(trade)))
                     .toList();
+            allIds.addAll(ids);
             if (ids.stream().anyMatch(this::isClosed)) {
                 inputIds.addAll(ids);
                 trades.forEach(trade -> findExecution(trade).ifPresent(execution -> rowKeys.add(getRowKey(execution))));
             }
         });
-        if (!inputIds.isEmpty()) {
-            scanHistory(scanner, summary, inputIds, rowKeys);
+        if (!allIds.isEmpty()) {
+            scanHistory(scanner, summary, inputIds, allIds, rowKeys);
         }
         forEachCommand(input, trades -> {
             if (findObstacle(trades).isEmpty()) {
@@ -189,16 +191,20 @@ final class ClosedDateRebooker implements CommandSpool.Visitor {
         });
     }
 
-    /** Records the bookings that concern {@code inputIds} or {@code rowKeys}. */
-    private void scanHistory(BookingScanner scanner, LedgerSummary summary, Set<FillId> inputIds, Set<Long> rowKeys)
+    /**
+     * Records the bookings that concern {@code inputIds} or {@code rowKeys}, and the rebooked copies of {@code allIds}. A trade
+     * of an open date has one if a restore has opened that date again.
+     */
+    private void scanHistory(
+            BookingScanner scanner, LedgerSummary summary, Set<FillId> inputIds, Set<FillId> allIds, Set<Long> rowKeys)
             throws IOException {
-        Set<Key> keys = inputIds.stream().map(Key::of).collect(Collectors.toSet());
+        Set<Key> keys = allIds.stream().map(Key::of).collect(Collectors.toSet());
         Predicate<FillId> isInput = id -> inputIds.contains(id) || keys.contains(Key.ofRebooked(id));
         Predicate<Booking> isRelevant = booking -> booking instanceof Reversal
                 || (booking instanceof OpeningPosition opening && rowKeys.contains(getRowKey(opening)))
                 || (booking instanceof Trade trade && (isInput.test(trade.id()) || isInput.test(getUnitsId(trade))));
         Set<FillId> reversedIds = new HashSet<>();
-        LocalDate firstDate = inputIds.stream()
+        LocalDate firstDate = allIds.stream()
                 .map(FillId::tradeDate)
                 .min(Comparator.naturalOrder())
                 .orElseThrow();
@@ -329,9 +335,6 @@ final class ClosedDateRebooker implements CommandSpool.Visitor {
 
     /** Returns the identity under which the trade {@code id} is or will be booked. */
     private FillId resolveId(FillId id) {
-        if (!isClosed(id)) {
-            return id;
-        }
         Key key = Key.of(id);
         AppliedTrade applied = appliedTrades.get(key);
         if (applied != null) {

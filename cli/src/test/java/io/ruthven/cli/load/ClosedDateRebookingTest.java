@@ -49,6 +49,20 @@ class ClosedDateRebookingTest {
         cluster.close();
     }
 
+    /** A restore has opened the date again, and the rebooked trades were resent from an archive. */
+    @Test
+    void tradeOfAnOpenDateIsADuplicateOfItsRebookedCopy() {
+        loadFills("2026-03-03,1,late-20260302:late,1,1,4,10,,,\n").assertExitStatus(0);
+
+        loadFills("2026-03-02,1,late,1,1,4,10,,,\n2026-03-02,1,new,1,1,8,10,,,\n", OPTION)
+                .assertExitStatus(0);
+        assertThat(getQuantity()).isEqualTo("15");
+
+        loadFills("2026-03-03,1,bust,,,,,cancel,late,\n", OPTION, "--value", "original_trade_date=2026-03-02")
+                .assertExitStatus(0);
+        assertThat(getQuantity()).isEqualTo("11");
+    }
+
     @Test
     void booksEachMissingTradeOnceAlthoughFurtherDatesClose() {
         String rows = SENT_ROWS
