@@ -8,3 +8,6 @@ That sentence about symbols was wrong for `load instruments`, which refused to d
 replaced a desk by `#N/A`, with exit status 0; a currency became `NULL` likewise. A definition may now have such a name, but a marker never replaces another value and is never a
 currency. Tests: `BrokerFileTest.symbolMayBeSpelledLikeAMissingValue` and `missingValueMarkerReplacesNoValue`. I left the `group_id` of fills alone: rows with `NULL` there form one
 group, which books the same positions or is rejected visibly.
+
+A model tester of that change defined an instrument `#N/A`, which then took a fill whose own lookup had failed. Only `NA`, `NAN` and `NAT`, in capitals, are names now. An update may
+also move an account to a desk such as `NA` that another account has.

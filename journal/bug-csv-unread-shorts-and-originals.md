@@ -14,3 +14,5 @@ I found no fix for two more of the tester's files. One ends inside its last fiel
 The other has an unquoted `-1,500` in a row that also omits a trailing column, and so has the header's number of fields.
 
 Tests: `BrokerFileTest.openingIncludesItsShortQuantityOrIsRefused`, and five more rows of that class. The checks cost nothing in a file without such columns.
+
+A model tester of this fix had files refused whose `Short` column was a flag or counted lots. A negative quantity is now always accepted, and the header may have further words.

@@ -45,6 +45,8 @@ public final class CsvField implements InputField {
     private static final Set<String> MISSING_VALUE_MARKERS = Set.of(
             "- null none nan nat undefined na n/a <na> \\n #n/a #ref! #value! #name? #div/0! #num! #null!".split(" "));
 
+    private static final Set<String> MARKER_SYMBOLS = Set.of("NA", "NAN", "NAT");
+
     private final CsvInput input;
     private final ColumnSelection.Source source;
     private final CsvColumn.Type type;
@@ -176,29 +178,36 @@ public final class CsvField implements InputField {
 
     @Override
     public String getIdText() {
-        String text = getNameText();
-        if (isMissingValueMarker(text)) {
-            throw createError(
-                    "this marks a missing value, and rows that share it would count as one; supply the ID, or pass --exact-ids if the ID is spelled that way");
-        }
-        return text;
+        return getUnalteredText(Set.of());
+    }
+
+    /** Does {@link #getIdText} for a name, which may be one of the symbols that are spelled like a missing value. */
+    public String getNameText() {
+        return getUnalteredText(MARKER_SYMBOLS);
     }
 
     /** Refuses what a database, a data frame or a spreadsheet writes instead of a value. */
     public void refuseMissingValueMarker() {
-        if (!isEmpty() && isMissingValueMarker(getText())) {
+        if (isMissingValueMarker()) {
             throw createError(
                     "this marks a missing value; supply the value, leave the cell empty, or pass --exact-ids if the value is spelled that way");
         }
+    }
+
+    public boolean isMissingValueMarker() {
+        return !isEmpty() && isMissingValueMarker(getText());
     }
 
     private boolean isMissingValueMarker(String text) {
         return MISSING_VALUE_MARKERS.contains(text.toLowerCase(Locale.ROOT)) && !hasExactIds();
     }
 
-    /** Does {@link #getIdText} for a name, which may be spelled like a missing value: NA and NAT are symbols. */
-    public String getNameText() {
+    private String getUnalteredText(Set<String> acceptedMarkers) {
         String text = getText();
+        if (isMissingValueMarker(text) && !acceptedMarkers.contains(text)) {
+            throw createError(
+                    "this marks a missing value, and rows that share it would count as one; supply the ID, or pass --exact-ids if the ID is spelled that way");
+        }
         if (text.endsWith("\"") && (text.startsWith("\"") || text.startsWith("=\"")) && !hasExactIds()) {
             throw createError(
                     "the quotation marks would become part of this ID; remove the space or = before them, or pass --exact-ids if the ID is spelled that way");

@@ -65,7 +65,9 @@ final class ReferenceDataCommands {
         final <V> V mergeField(
                 CsvField field, @Nullable T current, Function<T, V> property, Function<CsvField, V> parser) {
             V value = current == null || isStated(field) ? parser.apply(field) : property.apply(current);
-            if (current != null && !value.equals(property.apply(current))) {
+            if (current != null
+                    && field.isMissingValueMarker()
+                    && currentDefinitions.values().stream().map(property).noneMatch(value::equals)) {
                 field.refuseMissingValueMarker();
             }
             return value;

@@ -93,7 +93,7 @@ class BrokerFileTest {
             fill_id,symbol,qty,price,action,original_fill_id,Cancel Status / a,ACME,5,1,new,, / b,ACME,-7,1,new,,N / x,ACME,5,1,cancel,a,Confirmed | | 1 -7 7
             fill_id,symbol,qty,price,action,original_fill_id,Status / a,ACME,-5,1,new,,Cancelled / x,ACME,-3,1,correct,a,Cancel/Replace | | 1 -3 3
             fill_id,symbol,qty,price,action,original_fill_id,ExecType / a,ACME,-5,1,new,,F / x,ACME,-3,1,correct,a,G / b,ACME,9,1,new,,F / y,ACME,9,1,cancel,b,H | | 1 -3 3
-            fill_id,symbol,qty,price,Orig Exec ID,OrigClOrdID,Original Date / a,ACME,-1,1,a,o1,2026-03-01 / b,ACME,-2,1,0,o2, | | 1 -3 3
+            fill_id,symbol,qty,price,Orig Exec ID,OrigClOrdID,Original Date / a,ACME,-1,1,a,o1,2026-03-01 / b,ACME,-2,1,\\N,o2, | | 1 -3 3
             fill_id,symbol,qty,price,action,original_fill_id,Status / a,ACME,5,1,,,Cancelled / b,ACME,-7,1,,,Filled / x,ACME,5,1,cancel,a,Cancelled | | 1 -7 7
             Exec ID,Trade ID,symbol,qty,price,action,Exec Ref ID,Orig Trade ID / 1,2,ACME,-5,1,new,, / 3,4,ACME,-3,1,correct,1,2 | | 1 -3 3
             ExecID,TradeID,symbol,qty,price,action,OrigTradeID / 1,2,ACME,-5,1,new, / 3,4,ACME,-3,1,correct,2 | --column fill_id=TradeID | 1 -3 3
@@ -373,6 +373,10 @@ class BrokerFileTest {
             symbol,cash,Quantity,Long,Short / ACME,30,200,500,300 | 1 200 30
             symbol,cash,Quantity,Short Quantity / ACME,30,-300,300 | 1 -300 30
             symbol,cash,Quantity,Short / ACME,30,-300,1 | 1 -300 30
+            symbol,cash,Quantity,Open Short Qty / ACME,30,0,300 |
+            symbol,cash,Quantity,Short Position Qty / ACME,30,0,300 |
+            symbol,cash,Quantity,Short Position / ACME,30,-300,-1.0 | 1 -300 30
+            symbol,cash,Quantity,Long Lots,Short Lots / ACME,30,-200,0,2 | 1 -200 30
             """)
     void openingIncludesItsShortQuantityOrIsRefused(String lines, String expectedRows) {
         CommandResult result =
@@ -391,6 +395,8 @@ class BrokerFileTest {
         String lines = "instrument_id,symbol,multiplier / 910,NA,1 / 911,NAT,1";
         loadLines("instruments", lines).assertExitStatus(0);
         loadLines("instruments", lines).assertExitStatus(0);
+        loadLines("accounts", "account_id,name,desk / 910,n0,NA / 911,n1,EU").assertExitStatus(0);
+        loadLines("accounts", "account_id,desk / 911,NA").assertExitStatus(0);
     }
 
     @ParameterizedTest
@@ -398,6 +404,8 @@ class BrokerFileTest {
             instruments | instrument_id,symbol / 912,NULL
             instruments | instrument_id,currency / 912,NaN
             instruments | instrument_id,symbol,multiplier,currency / 913,M2,1,NULL
+            instruments | instrument_id,symbol,multiplier / 914,#N/A,1
+            accounts | account_id,name / 914,NULL
             accounts | account_id,name / 912,None
             accounts | account_id,desk / 912,#N/A
             """)

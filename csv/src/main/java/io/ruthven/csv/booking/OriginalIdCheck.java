@@ -18,7 +18,7 @@ final class OriginalIdCheck {
             new IdKind(Set.of("tradeid"), Set.of("originaltradeid", "origtradeid")));
 
     private static final Pattern ORIGINAL_ID_HEADER = Pattern.compile(
-            "(orig|original|prev|previous|replaces|replaced)(exec|execution|trade|fill)?(ref)?(id|ref|no|number)");
+            "(orig|original|prev|previous|replaces|replaced)(exec|execution|trade|fill)?(ref)?(id|ref|no|number)|ref(exec|execution|fill)id");
     private static final Pattern ORIGINAL_DATE_HEADER =
             Pattern.compile("(orig|original)(exec|execution|trade|trading|business|fill)?(date|day|dt)(time)?");
 
@@ -66,7 +66,9 @@ final class OriginalIdCheck {
     }
 
     private static boolean statesOtherValue(CsvField field, CsvField ownValue) {
-        return !field.getRawText().equals(ownValue.getRawText()) && !CancelMarkers.isUnset(field);
+        return !field.getRawText().equals(ownValue.getRawText())
+                && !CancelMarkers.isUnset(field)
+                && !field.isMissingValueMarker();
     }
 
     private static Optional<String> findUnreadCounterpart(CsvInput input, IdKind kind, CsvField id, CsvField original) {

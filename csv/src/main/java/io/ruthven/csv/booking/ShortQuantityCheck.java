@@ -8,14 +8,14 @@ import java.util.regex.Pattern;
 
 /** Refuses a position whose quantity leaves out the short quantity in an ignored column. */
 final class ShortQuantityCheck {
-    private static final String QUANTITY = "(qty|quantity|shares|pos|positions?|units|size|lots|contracts)?";
+    private static final String QUANTITY =
+            "(total|gross|net|open|qty|quantity|shares|pos|positions?|units|size|lots|contracts){0,3}";
 
     private ShortQuantityCheck() {}
 
     static void checkShortQuantities(CsvInput input, CsvField quantity) {
         BitSet longHeaders = findHeaders(input, "long");
         BitSet shortHeaders = findHeaders(input, "short");
-        BitSet flagHeaders = ColumnChecks.findHeaders(input, "short"::equals);
         boolean hasSide = input.findRequestedField(SignedQuantity.SIDE)
                 .filter(CsvField::isPresent)
                 .isPresent();
@@ -25,10 +25,8 @@ final class ShortQuantityCheck {
             }
             BigDecimal shortQuantity = field.getDecimal().abs();
             BigDecimal statedQuantity = quantity.getDecimal();
-            boolean isFlag = flagHeaders.get(field.getIndex())
-                    && field.getText().equals("1")
-                    && (hasSide || statedQuantity.signum() < 0);
-            if (shortQuantity.signum() == 0 || isFlag) {
+            // A negative quantity includes its shorts, and the column may then be a flag or have other units.
+            if (shortQuantity.signum() == 0 || statedQuantity.signum() < 0) {
                 return;
             }
             BigDecimal netQuantity = input.getIgnoredFields().stream()
@@ -49,8 +47,6 @@ final class ShortQuantityCheck {
 
     private static BitSet findHeaders(CsvInput input, String side) {
         return ColumnChecks.findHeaders(
-                input,
-                Pattern.compile("(total|gross)?" + QUANTITY + side + "s?" + QUANTITY)
-                        .asMatchPredicate());
+                input, Pattern.compile(QUANTITY + side + "s?" + QUANTITY).asMatchPredicate());
     }
 }
