@@ -8,3 +8,13 @@
 | Pending corrections to 50 and then 500, and a pending cancel of 50, gave 0 | A cancel could match any correction that the command attached | Corrections attach first, and one that was superseded before the cancel does not count |
 
 **Tests.** `PendingAmendmentTest`, `BookingModelTest`. **Cost.** A pending correction of a fill with a pending cancel can leave a flat row.
+
+## A second cancel was never compared
+
+**Found by** a model tester of bookings. A cancel with another account and quantity named, by a typo, a fill that was already cancelled. It was
+`applied`, so its sender took the intended fill for cancelled.
+
+**Cause.** A cancel discarded the fill's last contents, so only a backdated one was checked.
+
+**Fix**, under version 3. A cancelled chain keeps its highest correction. A cancel that is already pending still leaves the list with its fill.
+Test: `PendingAmendmentTest.furtherCancelMustMatchTheFirstOrLastContents`. **Cost.** One correction more in such a chain's record.

@@ -10,3 +10,8 @@ again after the definition gave 50 with exit status 0. After two rejections with
 **Tests.** `PendingAmendmentTest.resentCorrectionCountsFromItsRejection` and `rejectedAmendmentsKeepTheOrderInWhichTheyWereFirstSent`.
 
 **Cost.** One indexed history record per rejected correction.
+
+**Not fixed.** Another model tester showed that a rejected cancel also fixes the order of a different cancel with its identity, which is then
+`original_mismatch` until it gets a new ID. I did not key the rejection by contents: reloading a file after repairing a typo in a partial cancel
+sends the same commands, and would then remove the corrected fill silently. Expected failure:
+`StateKnownIssuesTest.rejectedCancelDoesNotAffectAnotherWithItsIdentity`.

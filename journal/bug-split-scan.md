@@ -13,3 +13,5 @@ positions that hold bookings of the later dates. A reversal has no limit.
 150 bytes per amendment.
 
 **Cost.** Reversing a split reads the history up to its last conversion, and later commands wait meanwhile.
+Avoiding that wait needs an index of the history by instrument, or quantities per open date in each row, and both cost every fill.
+Expected failure: `StateKnownIssuesTest.lateSplitAndItsReversalReadNoFillsOfOtherInstruments`.

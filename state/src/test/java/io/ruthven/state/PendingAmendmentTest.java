@@ -14,6 +14,7 @@ import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.Reason;
@@ -209,6 +210,45 @@ class PendingAmendmentTest {
         });
         state.requireApplied(fill, new Correction(createId(1, "d"), fill.id(), CORRECTION.execution()));
         assertThat(state.getRows()).containsExactly(createRow(STOCK, expectedQuantity, "0"));
+    }
+
+    @Test
+    void furtherCancelMustMatchTheFirstOrLastContents() {
+        long fillPosition = state.requireApplied(FILL);
+        state.requireApplied(CORRECTION, createCancel("y", "a"));
+        state.restartMachine(1);
+        state.requireRejected(
+                new Cancel(createId("z"), FILL.id(), 2, 0, false), Reason.ORIGINAL_MISMATCH, fillPosition);
+        state.requireApplied(
+                PARTIAL_CANCEL, new Cancel(createId("z"), FILL.id(), 1, STOCK, false, BigDecimal.valueOf(100)));
+    }
+
+    @Test
+    void longestChainStateFitsOneRecord() {
+        Fill fill = createFill("f".repeat(FillId.MAX_TEXT_LENGTH), "1", "0");
+        Execution execution = new Execution(
+                Integer.MAX_VALUE,
+                Commands.COIN,
+                new BigDecimal("-9999999999999.99"),
+                new BigDecimal("-9.199999999999999999"),
+                4_000_000_000_000_000L);
+        state.requireApplied(fill);
+        FillId originalId = fill.id();
+        for (int day = 0; day < 15; day++) {
+            FillId id = createId(day, "c".repeat(FillId.MAX_TEXT_LENGTH));
+            state.requireApplied(
+                    new Cancel(createId(day, "x".repeat(FillId.MAX_TEXT_LENGTH)), id, 2, 0, false),
+                    new Correction(id, originalId, execution));
+            originalId = id;
+        }
+        state.requireApplied(new Cancel(
+                createId(15, "x".repeat(FillId.MAX_TEXT_LENGTH)),
+                originalId,
+                Integer.MAX_VALUE,
+                Commands.COIN,
+                false,
+                execution.quantity()));
+        assertThat(state.getNonZeroRows()).isEmpty();
     }
 
     private static Cancel createQuantityCancel(String originalText) {

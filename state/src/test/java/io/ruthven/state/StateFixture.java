@@ -50,6 +50,8 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -153,12 +155,26 @@ final class StateFixture implements StateListener {
 
     /** Restarts with a history whose cursors, which are slow on disk, come from {@code cursors}. */
     void replaceCursors(Supplier<HistoryCursor> cursors) {
+        replaceCursors((first, last) -> cursors.get());
+    }
+
+    /** Restarts with a history that counts the records of its cursors. */
+    AtomicInteger countScannedRecords() {
+        AtomicInteger recordCount = new AtomicInteger();
+        replaceCursors((first, last) -> {
+            FillHistory.scanRecords(history, first, last, record -> recordCount.incrementAndGet());
+            return history.openCursor(first, last);
+        });
+        return recordCount;
+    }
+
+    private void replaceCursors(BiFunction<Long, Long, HistoryCursor> cursors) {
         FillHistory replaced = (FillHistory) Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {FillHistory.class},
                 (proxy, method, arguments) -> switch (method.getName()) {
-                    case "openCursor" -> cursors.get();
-                    case "openParallelCursors" -> List.of(cursors.get());
+                    case "openCursor" -> cursors.apply((Long) arguments[0], (Long) arguments[1]);
+                    case "openParallelCursors" -> List.of(cursors.apply((Long) arguments[0], (Long) arguments[1]));
                     default -> method.invoke(history, arguments);
                 });
         machine = restoreMachine(checkpoints.get(requireApplied(new Checkpoint())), replaced, 1);

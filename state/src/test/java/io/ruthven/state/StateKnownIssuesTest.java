@@ -1,24 +1,32 @@
 package io.ruthven.state;
 
+import static io.ruthven.state.Commands.OPTION;
 import static io.ruthven.state.Commands.STOCK;
 import static io.ruthven.state.Commands.createBackOfficeId;
 import static io.ruthven.state.Commands.createCorrection;
 import static io.ruthven.state.Commands.createFill;
+import static io.ruthven.state.Commands.createId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Retirement;
+import io.ruthven.protocol.command.Reversal;
+import io.ruthven.protocol.command.Split;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test asserts the correct behaviour of an open bug, and expects that assertion to fail. */
 @Tag("known-issue")
@@ -38,6 +46,41 @@ class StateKnownIssuesTest {
         assertThatThrownBy(() -> state.requireRejected(opening, Reason.ROW_HAS_BALANCE))
                 .isInstanceOf(AssertionError.class)
                 .hasMessageContaining("APPLIED");
+    }
+
+    @Test
+    void rejectedCancelDoesNotAffectAnotherWithItsIdentity() {
+        StateFixture state = new StateFixture();
+        long position = state.requireApplied(createFill("b", "100", "0"), createFill("a", "30", "0"));
+        state.requireRejected(
+                new Cancel(createId("x"), createId("a"), 0, 0, false, BigDecimal.valueOf(100)),
+                Reason.ORIGINAL_MISMATCH,
+                position);
+        state.requireApplied(createCorrection("c", "b", "50", "0"));
+        Cancel cancel = new Cancel(createId("x"), createId("b"), 0, 0, false, BigDecimal.valueOf(50));
+
+        assertThatThrownBy(() -> state.requireApplied(cancel))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("ORIGINAL_MISMATCH");
+    }
+
+    /** Later commands wait for each record that is read. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lateSplitAndItsReversalReadNoFillsOfOtherInstruments(boolean isReversal) {
+        StateFixture state = new StateFixture();
+        Split split = new Split(createBackOfficeId(1, "split"), STOCK, 2, 1, "2 for 1");
+        state.requireApplied(isReversal ? split : createFill(createId(1, "new"), STOCK, "1", "1"));
+        IntStream.range(0, 1000)
+                .forEach(index -> state.requireApplied(createFill(createId(1, "other" + index), OPTION, "1", "1")));
+        state.requireApplied(createFill("old", "1", "1"));
+        AtomicInteger recordCount = state.countScannedRecords();
+
+        state.requireApplied(isReversal ? new Reversal(createBackOfficeId(1, "undo"), split.id(), "error") : split);
+
+        assertThatThrownBy(() -> assertThat(recordCount.get()).isLessThan(50))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageFindingMatch("100\\d");
     }
 
     @Test

@@ -55,17 +55,14 @@ class TradeDateRepairTest {
     void preloadReplacesTheScanAndChangesNoRecord() {
         StateFixture unprepared = createStateWithBackdatedCancel();
         long position = unprepared.requireApplied(new Checkpoint(), UPGRADE);
-        AtomicInteger scanCount = new AtomicInteger();
-        state.replaceCursors(() -> {
-            scanCount.incrementAndGet();
-            return state.history.openCursor(1, position);
-        });
+        AtomicInteger recordCount = state.countScannedRecords();
         state.machine.createEntryPreload(List.of(UPGRADE)).orElseThrow().run();
-        scanCount.set(0);
+        recordCount.set(0);
 
         state.requireApplied(UPGRADE);
 
-        assertThat(scanCount).hasValue(0);
+        // The entry, link and revision of the correction that precedes the scanned positions.
+        assertThat(recordCount).hasValue(3);
         assertThat(state.getEntries(position)).hasSize(3).isEqualTo(unprepared.getEntries(position));
     }
 

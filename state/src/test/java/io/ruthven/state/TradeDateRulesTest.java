@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each change belongs to one trade date and is in the units of one date, whatever the order of arrival. */
@@ -346,6 +347,25 @@ class TradeDateRulesTest {
         upgraded.requireRejected(createCancel("x", "a"), Reason.ORIGINAL_BEFORE_SPLIT_OR_EXPIRY, position);
         upgraded.requireApplied(createGenesis(3));
         upgraded.requireRejected(createCancel("x", "a"), Reason.ORIGINAL_BEFORE_SPLIT_OR_EXPIRY, position);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, false", "2, false", "1, true", "2, true"})
+    void splitConvertsNoNewUnitsThatAReversedExpiryHadClosed(int reversalDayOffset, boolean isSecondExpiry) {
+        Expiry first = new Expiry(createBackOfficeId("first"), STOCK, BigDecimal.ZERO, "mistake");
+        Expiry closing =
+                new Expiry(createBackOfficeId(isSecondExpiry ? 1 : 0, "closing"), STOCK, BigDecimal.ZERO, "mistake");
+        state.requireApplied(
+                createFill("old", "100", "0"),
+                first,
+                createFill(createId(1, "new"), STOCK, "7", "0"),
+                closing,
+                new Reversal(createBackOfficeId(reversalDayOffset, "undo-closing"), closing.id(), "error"),
+                new Reversal(createBackOfficeId(reversalDayOffset, "undo-first"), first.id(), "error"),
+                SPLIT);
+
+        assertThat(state.getRows()).containsExactly(createRow(STOCK, "207", "0"));
+        assertThat(state.getRowsOfDate(1)).isEqualTo(reversalDayOffset == 2 ? List.of() : state.getRows());
     }
 
     private static OpeningPosition createOpening(int accountId, int dayOffset) {

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -182,7 +183,7 @@ final class ChainModel {
     /** Under version 3, replaces the changes of each date by those that the chain has with {@code amendment}. */
     private boolean tryAttach(Fill fill, Amendment amendment, Trade arrived) {
         Execution previous = findContents(fill);
-        Optional<Amendment> previousWinner = findWinner(fill, LocalDate.MAX);
+        Optional<Amendment> previousWinner = hasEarlierCancel(fill) ? Optional.empty() : findLastCorrection(fill);
         Set<LocalDate> dates = new TreeSet<>(Set.of(selectDate(fill, amendment)));
         findMembers(fill).forEach(member -> dates.add(selectDate(fill, member)));
         Map<Map.Entry<LocalDate, Execution>, Integer> counts = new LinkedHashMap<>();
@@ -307,6 +308,12 @@ final class ChainModel {
                 : 1;
     }
 
+    /** Returns whether the fill was cancelled before version 3. */
+    private boolean hasEarlierCancel(Fill fill) {
+        return findMembers(fill).stream()
+                .anyMatch(member -> member instanceof Cancel && !version3Ids.contains(member.id()));
+    }
+
     private boolean hasUndatedCancel(Fill fill) {
         List<FillId> cancelIds = findMembers(fill).stream()
                 .filter(member -> member instanceof Cancel && !version3Ids.contains(member.id()))
@@ -317,7 +324,8 @@ final class ChainModel {
 
     private boolean matchesFill(Amendment amendment, Fill fill) {
         if (!(amendment instanceof Cancel cancel)
-                || findContents(fill, selectDate(fill, cancel)) == null
+                || (findContents(fill, selectDate(fill, cancel)) == null
+                        && (hasEarlierCancel(fill) || pending.contains(cancel)))
                 || matchesExecution(cancel, fill.execution())) {
             return true;
         }
@@ -332,7 +340,8 @@ final class ChainModel {
             return true;
         }
         List<Correction> candidates = Stream.concat(
-                        findWinner(fill, lastLiveDate).stream().map(Correction.class::cast),
+                        (hasEarlierCancel(fill) ? findWinner(fill, lastLiveDate) : findLastCorrection(fill))
+                                .stream().map(Correction.class::cast),
                         seenCorrections.getOrDefault(fill, List.of()).stream())
                 .toList();
         List<Correction> preceding = candidates.stream()
@@ -403,11 +412,19 @@ final class ChainModel {
 
     /** Any cancel wins, and otherwise the last of the deepest corrections. */
     private Optional<Amendment> findWinner(Fill fill, LocalDate date) {
+        return findWinner(fill, member -> !selectDate(fill, member).isAfter(date));
+    }
+
+    private Optional<Amendment> findLastCorrection(Fill fill) {
+        return findWinner(fill, Correction.class::isInstance);
+    }
+
+    private Optional<Amendment> findWinner(Fill fill, Predicate<Amendment> filter) {
         List<Amendment> members = findMembers(fill);
         List<Amendment> candidates = Stream.concat(
                         selectEarlierMembers(members),
                         members.stream().filter(member -> version3Ids.contains(member.id())))
-                .filter(member -> !selectDate(fill, member).isAfter(date))
+                .filter(filter)
                 .toList();
         return candidates.stream()
                 .filter(Cancel.class::isInstance)

@@ -103,6 +103,10 @@ public final class ReferenceModel {
         return Math.max(deletedPosition, version1OldestPosition);
     }
 
+    public boolean isAtLeastVersion3() {
+        return book.isAtLeastVersion3();
+    }
+
     public boolean isVersion1() {
         return book.isVersion1();
     }

@@ -223,7 +223,7 @@ final class RuleModel implements Booking.Visitor, CorporateAction.ActionVisitor 
                 Row purchase =
                         book.evaluatePurchase(row.accountId(), instrumentId, quantity.multiply(quantityPerUnit), price);
                 if (instrumentId == expiry.instrumentId()) {
-                    book.stageUnconverted(expiry, date, findTermsDate(expiry), purchase);
+                    book.stageUnconverted(expiry, date, date, purchase);
                 } else {
                     book.stageChange(expiry, date, findTermsDate(expiry), purchase);
                 }

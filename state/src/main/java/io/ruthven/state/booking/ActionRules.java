@@ -202,6 +202,9 @@ final class ActionRules {
                         changes.addLaterChange(
                                 new DatedChange(dated.booking(), dated.unitsEpochDay(), position, negation),
                                 instrument);
+                    } else if (dated.unitsEpochDay() != reversed.getEpochDay()) {
+                        changes.addLaterChange(
+                                new DatedChange(booking, dated.unitsEpochDay(), position, negation), instrument);
                     } else {
                         changes.setUnitsEpochDay(dated.unitsEpochDay());
                         changes.addChange(negation, instrument);

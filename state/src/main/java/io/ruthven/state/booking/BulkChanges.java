@@ -39,7 +39,7 @@ final class BulkChanges {
         unitsEpochDay = epochDay;
     }
 
-    /** Adds a change under the later trade date of another booking, or throws {@link RejectionException}. */
+    /** Adds a change with a later trade date or other units than those of {@link #addChange}, or throws {@link RejectionException}. */
     void addLaterChange(DatedChange dated, Instrument instrument) {
         Delta.of(dated.change(), instrument.getUnits(), dated.getEpochDay());
         laterChanges.add(dated);

@@ -12,6 +12,7 @@ import io.ruthven.protocol.command.FillId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -29,6 +30,7 @@ final class Chain {
      * The state that a revision stores. The two lists are empty before version 3.
      *
      * @param winner the deepest and then latest correction, if any
+     * @param knowsWinner false if the fill was cancelled before version 3, which discarded {@code winner}
      * @param steps those of the {@link ChainTimeline}
      * @param waitingIds the amendments of the chain that are named by a pending cancel which does not match yet
      */
@@ -36,6 +38,7 @@ final class Chain {
             boolean cancelled,
             int winnerDepth,
             @Nullable Correction winner,
+            boolean knowsWinner,
             List<ChainTimeline.Step> steps,
             List<FillId> waitingIds) {
         static final State UNAMENDED = new State(false, 0, null);
@@ -44,23 +47,47 @@ final class Chain {
         /** Takes the place of the first field of versions 1 and 2, which is 0 or 1. */
         private static final int TIMELINE_TAG = 2;
 
+        /** A timeline that ends with a cancel, followed by {@link #listWinner}. */
+        private static final int CANCELLED_TIMELINE_TAG = 3;
+
         State(boolean cancelled, int winnerDepth, @Nullable Correction winner) {
-            this(cancelled, winnerDepth, winner, List.of(), List.of());
+            this(cancelled, winnerDepth, winner, !cancelled, List.of(), List.of());
         }
 
         /** Requires at least one step. */
         static State ofSteps(List<ChainTimeline.Step> steps, List<FillId> waitingIds) {
             ChainTimeline.Step last = steps.get(steps.size() - 1);
             return last.amendment() instanceof Correction correction
-                    ? new State(false, last.depth(), correction, steps, waitingIds)
-                    : new State(true, 0, null, steps, waitingIds);
+                    ? new State(false, last.depth(), correction, true, steps, waitingIds)
+                    : new State(true, 0, null, false, steps, waitingIds);
+        }
+
+        /** Returns this state with the highest of {@code corrections}, if any, as its known winner. */
+        State withWinner(List<ChainTimeline.Step> corrections) {
+            ChainTimeline.Step highest =
+                    corrections.stream().max(ChainTimeline.PRECEDENCE).orElse(null);
+            return highest == null
+                    ? new State(cancelled, 0, null, true, steps, waitingIds)
+                    : new State(cancelled, highest.depth(), (Correction) highest.amendment(), true, steps, waitingIds);
+        }
+
+        State withWaitingIds(List<FillId> ids) {
+            return new State(cancelled, winnerDepth, winner, knowsWinner, steps, ids);
+        }
+
+        List<ChainTimeline.Step> listWinner() {
+            return winner == null ? List.of() : List.of(new ChainTimeline.Step(winner, winnerDepth));
         }
 
         void encode(ByteWriter writer) {
             if (!steps.isEmpty()) {
-                writer.writeByte(TIMELINE_TAG)
+                boolean storesWinner = cancelled && knowsWinner;
+                writer.writeByte(storesWinner ? CANCELLED_TIMELINE_TAG : TIMELINE_TAG)
                         .writeList(steps, ChainTimeline.Step::encode)
                         .writeList(waitingIds, FillId::encode);
+                if (storesWinner) {
+                    writer.writeList(listWinner(), ChainTimeline.Step::encode);
+                }
                 return;
             }
             writer.writeBoolean(cancelled).writeVarLong(winnerDepth);
@@ -71,8 +98,9 @@ final class Chain {
 
         static State decode(ByteReader reader) {
             int tag = reader.readUnsignedByte();
-            if (tag == TIMELINE_TAG) {
-                return ofSteps(reader.readList(ChainTimeline.Step::decode), reader.readList(FillId::decode));
+            if (tag >= TIMELINE_TAG) {
+                State state = ofSteps(reader.readList(ChainTimeline.Step::decode), reader.readList(FillId::decode));
+                return tag == TIMELINE_TAG ? state : state.withWinner(reader.readList(ChainTimeline.Step::decode));
             }
             int depth = reader.readVarInt(Integer.MAX_VALUE);
             return new State(
@@ -124,26 +152,28 @@ final class Chain {
      *
      * @param precedesCancel whether the cancel follows a correction. It may state no contents that such a correction has
      *     superseded, and no quantity that only another correction gave the fill.
-     * @param timeline supplies that of a cancelled fill, or null before version 3. A further cancel is checked only if it
-     *     has an earlier date, because it changes nothing otherwise.
+     * @param timeline supplies that of a cancelled fill, or null before version 3. A further cancel changes nothing unless it has an earlier date, so it then needs no check if it is pending or the last contents are unknown.
      */
     boolean acceptsAmendment(
-            Amendment amendment, Predicate<Correction> precedesCancel, Supplier<@Nullable ChainTimeline> timeline) {
+            Amendment amendment,
+            BooleanSupplier isPending,
+            Predicate<Correction> precedesCancel,
+            Supplier<@Nullable ChainTimeline> timeline) {
         if (!(amendment instanceof Cancel cancel) || cancel.matchesExecution(root.execution())) {
             return true;
         }
         List<ChainTimeline.Step> candidates = new ArrayList<>(seenCorrections);
         if (state.cancelled()) {
             ChainTimeline cancelled = timeline.get();
-            if (cancelled == null || !cancelled.endsAfter(cancel)) {
+            if (cancelled == null
+                    || (!cancelled.endsAfter(cancel) && (!state.knowsWinner() || isPending.getAsBoolean()))) {
                 return true;
             }
-            if (cancelled.steps().size() > 1) {
+            if (!state.knowsWinner() && cancelled.steps().size() > 1) {
                 candidates.add(cancelled.steps().get(cancelled.steps().size() - 2));
             }
-        } else if (state.winner() != null) {
-            candidates.add(new ChainTimeline.Step(state.winner(), state.winnerDepth()));
         }
+        candidates.addAll(state.listWinner());
         return matchesCorrection(cancel, candidates, precedesCancel);
     }
 
@@ -197,8 +227,8 @@ final class Chain {
 
     /** Adopts {@code timeline}, which is the current one with {@code added}. */
     void setTimeline(ChainTimeline timeline, ChainTimeline.Step added) {
-        if (seenCorrections.isEmpty() && state.winner() != null) {
-            seenCorrections.add(new ChainTimeline.Step(state.winner(), state.winnerDepth()));
+        if (seenCorrections.isEmpty()) {
+            seenCorrections.addAll(state.listWinner());
         }
         if (added.amendment() instanceof Correction) {
             seenCorrections.add(added);
@@ -207,7 +237,8 @@ final class Chain {
     }
 
     void setTimeline(ChainTimeline timeline) {
-        state = State.ofSteps(timeline.steps(), state.waitingIds());
+        State next = State.ofSteps(timeline.steps(), state.waitingIds());
+        state = next.cancelled() && state.knowsWinner() ? next.withWinner(seenCorrections) : next;
     }
 
     /** Returns the members that a pending cancel may name although they are attached. */
@@ -218,12 +249,10 @@ final class Chain {
     /** Replaces the result of {@link #getWaitingIds}. Beyond the limit, a cancel is not tried again. */
     void setWaitingIds(Stream<FillId> ids) {
         if (!state.steps().isEmpty()) {
-            state = State.ofSteps(
-                    state.steps(),
-                    ids.filter(id -> !id.equals(root.id()))
-                            .distinct()
-                            .limit(MAX_WAITING_ID_COUNT)
-                            .toList());
+            state = state.withWaitingIds(ids.filter(id -> !id.equals(root.id()))
+                    .distinct()
+                    .limit(MAX_WAITING_ID_COUNT)
+                    .toList());
         }
     }
 

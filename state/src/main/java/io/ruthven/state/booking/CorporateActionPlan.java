@@ -103,11 +103,12 @@ final class CorporateActionPlan implements CorporateAction.ActionVisitor {
         });
     }
 
+    /** The closed quantity is in the units of the date of {@code booking}, and the delivery in those of {@code unitsEpochDay}. */
     private void settleQuantity(Row row, Booking booking, BigDecimal quantity, Expiry expiry, int unitsEpochDay) {
         addRowChange(
                 row,
                 booking,
-                unitsEpochDay,
+                booking.id().getEpochDay(),
                 RowChange.ofPurchase(
                         row.accountId(),
                         instrument.id(),

@@ -3,6 +3,7 @@ package io.ruthven.state.booking;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.Expiry;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.RebookedIds;
@@ -107,7 +108,13 @@ final class DatedChangeReader implements Consumer<HistoryRecord> {
     private void emitChanges(HistoryEntry entry, int unitsEpochDay, long actionPosition) {
         for (RowChange change : entry.changes()) {
             if (isSelected(change)) {
-                consumer.accept(new DatedChange((Booking) entry.command(), unitsEpochDay, actionPosition, change));
+                Booking booking = (Booking) entry.command();
+                // The units of an expiry's own entries are those of its delivery.
+                boolean isClosing = booking instanceof Expiry expiry
+                        && actionPosition == 0
+                        && change.instrumentId() == expiry.instrumentId();
+                consumer.accept(new DatedChange(
+                        booking, isClosing ? booking.id().getEpochDay() : unitsEpochDay, actionPosition, change));
             }
         }
     }

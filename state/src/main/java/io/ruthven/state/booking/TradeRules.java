@@ -296,6 +296,7 @@ final class TradeRules {
     private boolean acceptsAmendment(Chain chain, Amendment amendment) {
         return chain.acceptsAmendment(
                 amendment,
+                () -> pending.findAmendment(amendment.id()) != null,
                 correction -> correction.id().equals(amendment.originalId()) || isLoggedBefore(correction, amendment),
                 () -> findTimeline(chain));
     }
