@@ -76,6 +76,7 @@ public final class Simulation {
         }
         cluster.bootstrap();
         Workload workload = new Workload(cluster);
+        workload.enableIrregularAmendments();
         if (operator != null) {
             workload.setOperator(operator);
         }

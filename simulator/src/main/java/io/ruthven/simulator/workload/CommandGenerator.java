@@ -108,7 +108,7 @@ public final class CommandGenerator {
         nextCounter = FIRST_COUNTER;
     }
 
-    /** Returns every command that {@link #createBooking} or {@link #createCounterBurst} has returned. */
+    /** Returns every command that {@link #createBooking}, {@link #createIrregularAmendment} or {@link #createCounterBurst} has returned. */
     public List<Command> getIssuedCommands() {
         return List.copyOf(issuedCommands);
     }
@@ -131,10 +131,11 @@ public final class CommandGenerator {
         Execution stated = drawRecent(trades) instanceof Correction correction
                 ? correction.execution()
                 : original instanceof Fill fill ? fill.execution() : createExecution();
-        return recordTrade(
-                random.nextInt(4) == 0
-                        ? new Cancel(id, original.id(), stated.accountId(), 0, false, stated.quantity())
-                        : new Correction(id, original.id(), createExecution()));
+        Amendment amendment = random.nextInt(4) == 0
+                ? new Cancel(id, original.id(), stated.accountId(), 0, false, stated.quantity())
+                : new Correction(id, original.id(), createExecution());
+        issuedCommands.add(amendment);
+        return recordTrade(amendment);
     }
 
     /** Returns fills whose IDs the index can keep as ranges. Some counters are skipped, and may be issued later. */

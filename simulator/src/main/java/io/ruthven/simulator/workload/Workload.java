@@ -41,6 +41,7 @@ public final class Workload {
     private static final int CLIENT_COUNT = 3;
     private static final int OPERATIONS_PER_INVALID_REQUEST = 20;
     private static final int OPERATIONS_PER_COUNTER_BURST = 60;
+    private static final int OPERATIONS_PER_IRREGULAR_AMENDMENT = 6;
     private static final String ARCHIVE_CHECKSUM = "0".repeat(64);
 
     private final SimulatedCluster cluster;
@@ -51,6 +52,7 @@ public final class Workload {
     private int nextLateAccountId = 1_000_000;
     private @Nullable EndOfDayOperator operator;
     private boolean running;
+    private boolean sendsIrregularAmendments;
 
     /** Starts the clients and loads the reference data. */
     public Workload(SimulatedCluster cluster) {
@@ -78,6 +80,11 @@ public final class Workload {
     /** Leaves each end of day to {@code operator}, instead of sending its two commands without an archive. */
     public void setOperator(EndOfDayOperator operator) {
         this.operator = operator;
+    }
+
+    /** Adds {@link CommandGenerator#createIrregularAmendment} to the operations, once version 3 is active. */
+    public void enableIrregularAmendments() {
+        sendsIrregularAmendments = true;
     }
 
     public void start(Duration meanInterval) {
@@ -111,6 +118,11 @@ public final class Workload {
                 }
                 if (random.nextInt(OPERATIONS_PER_COUNTER_BURST) == 0) {
                     submitRedundantly(scheduler.drawElement(clients), generator.createCounterBurst());
+                }
+                if (sendsIrregularAmendments
+                        && cluster.getModel().isAtLeastVersion3()
+                        && random.nextInt(OPERATIONS_PER_IRREGULAR_AMENDMENT) == 0) {
+                    submitRedundantly(scheduler.drawElement(clients), List.of(generator.createIrregularAmendment()));
                 }
                 scheduleOperation(meanIntervalNs);
             }
