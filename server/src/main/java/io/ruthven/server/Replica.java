@@ -14,6 +14,7 @@ import io.ruthven.server.security.ClusterMembership;
 import io.ruthven.server.security.Principal;
 import io.ruthven.server.security.PrincipalRegistry;
 import io.ruthven.server.sequencer.ClockStatus;
+import io.ruthven.server.sequencer.HeapBudget;
 import io.ruthven.server.sequencer.ReplicaActivity;
 import io.ruthven.server.sequencer.ReplicaListener;
 import io.ruthven.server.sequencer.Sequencer;
@@ -150,6 +151,11 @@ public final class Replica {
     /** Makes the cluster refuse fills while this replica is near its heap limit. */
     public void setMemoryLow(boolean isLow) {
         sequencer.setMemoryLow(isLow);
+    }
+
+    /** Thread-safe. */
+    public void setHeapBudget(HeapBudget budget) {
+        sequencer.setHeapBudget(budget);
     }
 
     /** Returns the size of the rows of a cut. Thread-safe. */

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -51,6 +52,7 @@ public final class CutService {
     /** Applied cuts that wait for memory, in position order. Each holds a snapshot, and counts as in progress. */
     private final Queue<DeferredRender> deferredRenders = new ArrayDeque<>();
 
+    private final AtomicInteger liveRenderCount = new AtomicInteger();
     private final Semaphore localRebuildPermits;
     private final Semaphore archiveRebuildPermits;
 
@@ -77,7 +79,7 @@ public final class CutService {
                 platform::yieldCore);
         expectedCutBytes = settings.maxCacheBytes();
         cache = new CutCache(settings, clock);
-        warmUp = new RenderWarmUp(host, settings, this::renderCut);
+        warmUp = new RenderWarmUp(host, settings, this::renderLiveRows);
         sequencer.execute(() -> sequencer.schedule(SWEEP_INTERVAL_NS, this::sweepUnconfirmedCuts));
     }
 
@@ -123,6 +125,11 @@ public final class CutService {
     /** Returns whether the leader must refuse new cut commands as overloaded. Sequencer only. */
     public boolean isSaturated() {
         return countNewCuts() >= settings.maxCutsInProgress();
+    }
+
+    /** Returns whether a render reads a snapshot of the live rows. A deferred one does not count. Thread-safe. */
+    public boolean isRenderingLiveRows() {
+        return liveRenderCount.get() > 0;
     }
 
     /** Answers as soon as the part is rendered. The cut is retained only while the part is copied. Any thread. */
@@ -236,13 +243,22 @@ public final class CutService {
 
     private void startRender(CachedCut cut, CutSource source) {
         cache.evictCuts((cache.listCutsInProgress().size() - deferredRenders.size()) * expectedCutBytes);
-        renderCut(source).thenAccept(rendered -> {
+        CompletionStage<RenderedCut> render = cut.isRebuilt ? renderCut(source) : renderLiveRows(source);
+        render.thenAccept(rendered -> {
             if (cut.rendered.complete(rendered)) {
                 rendered.getManifest().thenAccept(manifest -> sequencer.execute(() -> onRendered(cut, manifest)));
             } else {
                 rendered.release();
             }
         });
+    }
+
+    private CompletionStage<RenderedCut> renderLiveRows(CutSource source) {
+        liveRenderCount.incrementAndGet();
+        CompletionStage<RenderedCut> render = renderCut(source);
+        render.thenCompose(RenderedCut::getManifest)
+                .whenComplete((manifest, failure) -> liveRenderCount.decrementAndGet());
+        return render;
     }
 
     /** Two followers suffice to confirm and send a cut, so the leader uses one worker until a client asks it. */

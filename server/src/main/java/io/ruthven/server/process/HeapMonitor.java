@@ -1,7 +1,10 @@
 package io.ruthven.server.process;
 
+import io.ruthven.protocol.Slabs;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
+import io.ruthven.server.Replica;
+import io.ruthven.server.sequencer.HeapBudget;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -25,7 +28,7 @@ final class HeapMonitor {
     /** The rest must hold the cuts and the checkpoint of an end of day. */
     private static final double MAX_USED_FRACTION = 0.8;
 
-    /** Admitted fills still apply after the limit is reached. This holds a split or copied page for each of 65,536. */
+    /** Admitted fills still apply after the limit is reached. The {@link HeapBudget} keeps their pages within this. */
     private static final long MAX_IN_FLIGHT_BYTES = 448 << 20;
 
     /** An allocation of this share of the heap fits in that rest, so an end of day can rebuild a small cut at the limit. */
@@ -40,6 +43,7 @@ final class HeapMonitor {
     private @Nullable Future<?> collection;
     private long collectionDelayNs;
     private boolean isLow;
+    private volatile long slabLimitBytes;
 
     HeapMonitor(Heap heap, LongSupplier limit, Consumer<Boolean> onMemoryLow) {
         this.heap = heap;
@@ -47,20 +51,24 @@ final class HeapMonitor {
         this.onMemoryLow = onMemoryLow;
     }
 
-    static void startMonitor(
-            Platform platform, long pretouchBytes, LongSupplier nextCutBytes, Consumer<Boolean> onMemoryLow) {
+    static void startMonitor(Platform platform, long pretouchBytes, Replica replica) {
         EventLoop loop = platform.startEventLoop("heap-monitor", 0);
         loop.execute(() -> {
+            long maxHeapBytes = Runtime.getRuntime().maxMemory();
             Heap heap = new Heap(
                     HeapMonitor::getUsedBytes,
                     HeapTuning.startThreads(platform, pretouchBytes),
                     () -> CompletableFuture.runAsync(System::gc));
-            new HeapMonitor(
-                            heap,
-                            () -> computeLimitBytes(Runtime.getRuntime().maxMemory(), nextCutBytes.getAsLong()),
-                            onMemoryLow)
-                    .samplePeriodically(loop);
+            HeapMonitor monitor = new HeapMonitor(
+                    heap, () -> computeLimitBytes(maxHeapBytes, replica.getNextCutBytes()), replica::setMemoryLow);
+            monitor.samplePeriodically(loop);
+            replica.setHeapBudget(new HeapBudget(monitor::getHeadroomBytes, computeAllowanceBytes(maxHeapBytes)));
         });
+    }
+
+    /** Returns the distance to the limit at the last sample, less the slabs allocated since. Thread-safe. */
+    long getHeadroomBytes() {
+        return slabLimitBytes - Slabs.getAllocatedBytes();
     }
 
     private void samplePeriodically(EventLoop loop) {
@@ -75,7 +83,9 @@ final class HeapMonitor {
             collectionDelayNs = COLLECTION_INTERVAL_NS;
         }
         long limitBytes = limit.getAsLong();
+        long slabBytes = Slabs.getAllocatedBytes();
         long freeBytes = limitBytes - heap.retainedBytes.getAsLong();
+        slabLimitBytes = slabBytes + freeBytes;
         boolean isAboveLimit = heap.usedBytes.getAsLong() > limitBytes;
         if (isLow != (freeBytes < 0 || (isAboveLimit && (isLow || hasCollected)))) {
             isLow = !isLow;
@@ -95,8 +105,12 @@ final class HeapMonitor {
     /** Returns the heap usage above which fills are refused, so that a cut of {@code cutBytes} still fits. */
     static long computeLimitBytes(long maxHeapBytes, long cutBytes) {
         return (long) (MAX_USED_FRACTION * maxHeapBytes)
-                - Math.min(maxHeapBytes / 10, MAX_IN_FLIGHT_BYTES)
+                - computeAllowanceBytes(maxHeapBytes)
                 - Math.max(0, cutBytes - (long) (RESERVED_CUT_FRACTION * maxHeapBytes));
+    }
+
+    private static long computeAllowanceBytes(long maxHeapBytes) {
+        return Math.min(maxHeapBytes / 10, MAX_IN_FLIGHT_BYTES);
     }
 
     /** Returns whether {@code byteCount} more bytes can be allocated without stopping fills. May block for a collection. */

@@ -78,7 +78,7 @@ public final class ReplicaProcess {
         }
         replica.reserveCutMemory(FIRST_CUT_BYTES);
         replica.setHeapCheck(HeapMonitor::hasFreeBytes);
-        HeapMonitor.startMonitor(platform, settings.pretouchBytes(), replica::getNextCutBytes, replica::setMemoryLow);
+        HeapMonitor.startMonitor(platform, settings.pretouchBytes(), replica);
         LOG.info(
                 "Replica {} listens on {} with data directory {}",
                 replicaId,

@@ -53,6 +53,7 @@ final class Admission {
     private long lastSubmitterBytes;
     private long submissionCount;
     private boolean hasStartedCheck;
+    private boolean hasCapacityForData;
 
     Admission(
             ReplicatedLog raft,
@@ -100,6 +101,7 @@ final class Admission {
         cutBatcher.releaseIfDue(nowNs, activeQueues);
         updateResolvers();
         hasStartedCheck = false;
+        hasCapacityForData = !activeQueues.isEmpty() && applier.hasCapacityForData();
         int byteCount = 0;
         for (int turn = activeQueues.size(); turn > 0 && byteCount < MAX_BYTES_PER_POLL; turn--) {
             SubmissionQueue queue = activeQueues.remove();
@@ -177,6 +179,7 @@ final class Admission {
     private boolean tryAdmitBatch(SubmissionQueue queue, SubmittedBatch batch) {
         if (!applier.isReadyToLead()
                 || !proposals.hasCapacityFor(batch)
+                || (batch.addsData() && !hasCapacityForData)
                 || (batch.endsEntry() && !applier.hasCapacityForCheckpoint())
                 || (queue.getUsedBytes(proposals.getOpenEntryNumber()) >= QUOTA_BYTES && !isExclusive(queue))
                 || !checkWatermark(queue, batch.getSubmission())

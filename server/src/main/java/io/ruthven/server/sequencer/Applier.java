@@ -38,6 +38,7 @@ final class Applier {
     private final Predicate<LogEntry> entryCheck;
     private final CatalogPreloader catalogPreloader;
     private final IntSupplier unwrittenCheckpointCount;
+    private final GrowthThrottle throttle;
     private @Nullable LoadedState loaded;
     private @Nullable EntryPreparer preparer;
     private long appliedTerm;
@@ -48,7 +49,9 @@ final class Applier {
             Proposals proposals,
             ReplicaListener listener,
             EntryPreparer.Environment preparation,
-            IntSupplier unwrittenCheckpointCount) {
+            IntSupplier unwrittenCheckpointCount,
+            GrowthThrottle throttle) {
+        this.throttle = throttle;
         this.unwrittenCheckpointCount = unwrittenCheckpointCount;
         this.raft = raft;
         this.proposals = proposals;
@@ -56,6 +59,7 @@ final class Applier {
         this.preparation = preparation;
         catalogPreloader = new CatalogPreloader(preparation);
         entryCheck = entry -> unwrittenCheckpointCount.getAsInt() < MAX_UNWRITTEN_CHECKPOINT_COUNT
+                && throttle.allowsApply(getState(), entry)
                 && getPreparer().checkEntry(entry)
                 && (proposals.isOwnEntry(entry) || catalogPreloader.checkEntry(getState(), entry));
     }
@@ -82,6 +86,11 @@ final class Applier {
     /** Returns whether a client's checkpoint would leave capacity for one that the leader proposes itself. */
     boolean hasCapacityForCheckpoint() {
         return unwrittenCheckpointCount.getAsInt() < MAX_UNWRITTEN_CHECKPOINT_COUNT - 2;
+    }
+
+    /** Returns whether the heap has capacity for more data than the admitted commands may add. */
+    boolean hasCapacityForData() {
+        return loaded == null || throttle.allowsAdmission(getState(), proposals.getUnappliedBytes());
     }
 
     boolean isLoaded() {

@@ -86,6 +86,10 @@ final class Proposals {
         return copyTable;
     }
 
+    long getUnappliedBytes() {
+        return outstandingBytes + open.byteCount;
+    }
+
     boolean hasOutstandingEntries() {
         return !outstanding.isEmpty();
     }

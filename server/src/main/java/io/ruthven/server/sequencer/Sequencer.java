@@ -93,6 +93,7 @@ public final class Sequencer {
     private final ReplicaRole role;
     private final LogFeed feed;
     private final Proposals proposals;
+    private final GrowthThrottle throttle;
     private final Applier applier;
     private final ReadBarriers barriers;
     private final Admission admission;
@@ -140,6 +141,7 @@ public final class Sequencer {
                 role::advanceTime,
                 environment.listener,
                 settings.sequencer().pipelineIntervalNs());
+        throttle = new GrowthThrottle(raft, this::isReadingSnapshot);
         applier = new Applier(
                 raft,
                 proposals,
@@ -149,7 +151,8 @@ public final class Sequencer {
                         environment.loop,
                         platform.startWorkerPool("prepare", 3),
                         settings.sequencer().prepareBatchBytes()),
-                store::getUnwrittenCheckpointCount);
+                store::getUnwrittenCheckpointCount,
+                throttle);
         barriers = new ReadBarriers(raft, applier, clock);
         admission = new Admission(raft, applier, barriers, proposals, this::checkResources);
         internalCommands =
@@ -235,6 +238,11 @@ public final class Sequencer {
     /** Thread-safe. */
     public void setMemoryLow(boolean isLow) {
         isMemoryLow = isLow;
+    }
+
+    /** Thread-safe. */
+    public void setHeapBudget(HeapBudget budget) {
+        throttle.setBudget(budget);
     }
 
     /** Returns the size of the rows of a cut, as of the last tick. Thread-safe. */
@@ -351,6 +359,10 @@ public final class Sequencer {
                     applier.getWatermark().position());
         }
         notice = current;
+    }
+
+    private boolean isReadingSnapshot() {
+        return store.getUnwrittenCheckpointCount() > 0 || cuts.isRenderingLiveRows();
     }
 
     private ResourcePressure measurePressure() {

@@ -8,6 +8,7 @@ import io.ruthven.consensus.RaftStatus;
 import io.ruthven.consensus.ResumeRecord;
 import io.ruthven.consensus.VoterState;
 import io.ruthven.server.Replica;
+import io.ruthven.server.sequencer.HeapBudget;
 import io.ruthven.server.sequencer.ReplicaListener;
 import io.ruthven.simulator.platform.SimulatedProcess;
 import io.ruthven.simulator.trace.Counter;
@@ -172,6 +173,13 @@ public final class SimulatedReplica {
     public void setMemoryLow(boolean isLow) {
         if (replica != null) {
             replica.setMemoryLow(isLow);
+        }
+    }
+
+    /** Limits the growth of the rows in the running process. */
+    public void setHeapBudget(HeapBudget budget) {
+        if (replica != null) {
+            replica.setHeapBudget(budget);
         }
     }
 

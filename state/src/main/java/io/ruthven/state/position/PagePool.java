@@ -54,6 +54,10 @@ final class PagePool {
         return epoch;
     }
 
+    int getFreePageCount() {
+        return freePages.size;
+    }
+
     boolean hasPins() {
         return newestPinnedEpoch != 0;
     }

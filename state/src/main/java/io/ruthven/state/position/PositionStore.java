@@ -54,6 +54,27 @@ public final class PositionStore {
         return byteCount;
     }
 
+    /** Returns the size of the pages that hold the current rows. Thread-safe. */
+    public long getPageBytes() {
+        long pageCount = 0;
+        for (Shard shard : shards) {
+            pageCount += shard.getPageCount();
+        }
+        return pageCount * Page.BYTES;
+    }
+
+    /** Returns the heap that the queued deltas and {@code pageCount} more pages need, in whichever shards. Thread-safe. */
+    public long estimateGrowthBytes(long pageCount) {
+        long missingCount = 0;
+        long minSpareCount = pageCount;
+        for (Shard shard : shards) {
+            long spareCount = shard.countSparePages();
+            missingCount += Math.max(0, -spareCount);
+            minSpareCount = Math.min(minSpareCount, Math.max(0, spareCount));
+        }
+        return (missingCount + pageCount - minSpareCount) * Page.BYTES;
+    }
+
     /** Sets what {@link #checkGrowth} passes the row count to. It may throw to end a load or a replay. */
     public void setGrowthCheck(LongConsumer check) {
         growthCheck = check;

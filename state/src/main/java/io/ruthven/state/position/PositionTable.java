@@ -64,6 +64,10 @@ final class PositionTable {
         return rowCount;
     }
 
+    int getPageCount() {
+        return pageCount;
+    }
+
     PagePool getPool() {
         return pool;
     }

@@ -48,6 +48,8 @@ final class Shard {
     private volatile long consumedCount;
     private volatile boolean hasOpenSnapshot;
     private volatile long encodedBytes;
+    private volatile int pageCount;
+    private volatile int freePageCount;
 
     /** {@code onBatchFull} must call {@link #publishBatch}, and see to it that {@link #scheduleWorker} is called. */
     Shard(PositionSettings settings, Executor workers, Runnable onBatchFull) {
@@ -143,6 +145,16 @@ final class Shard {
         return encodedBytes;
     }
 
+    /** Thread-safe. */
+    int getPageCount() {
+        return pageCount;
+    }
+
+    /** Returns the free pages that remain if each published delta takes one, which may be negative. Thread-safe. */
+    long countSparePages() {
+        return freePageCount - (publishedCount - consumedCount);
+    }
+
     private void drainOnWorker() {
         do {
             while (hasWork()) {
@@ -171,6 +183,8 @@ final class Shard {
             applyDeltas(endCount);
             hasOpenSnapshot = table.getPool().hasPins();
             encodedBytes = table.getEncodedBytes();
+            pageCount = table.getPageCount();
+            freePageCount = table.getPool().getFreePageCount();
         } finally {
             consumerLock.unlock();
         }
