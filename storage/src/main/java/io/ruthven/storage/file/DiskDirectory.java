@@ -9,12 +9,14 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -58,6 +60,7 @@ public final class DiskDirectory implements DataDirectory {
             Path lockPath = root.resolve("lock");
             // Closing any descriptor of a file releases its POSIX lock, so the probe precedes the lock.
             Set<OpenOption> openOptions = probeOpenOptions(lockPath);
+            syncExistingNames(root);
             return new DiskDirectory(root, acquireLock(lockPath), openOptions);
         } catch (IOException e) {
             throw describeFailure("open data directory", root, e);
@@ -235,6 +238,24 @@ public final class DiskDirectory implements DataDirectory {
             throw new IOException("another process is using it");
         }
         return channel;
+    }
+
+    /** A process that was killed before a directory sync leaves a name that is visible but not durable. */
+    private static void syncExistingNames(Path root) throws IOException {
+        List<Path> directories = new ArrayList<>();
+        try (Stream<Path> entries = Files.list(root)) {
+            entries.filter(entry -> Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS))
+                    .forEach(directories::add);
+        }
+        Stream.iterate(root, Objects::nonNull, Path::getParent).forEach(directories::add);
+        Object device = Files.getAttribute(root, "unix:dev");
+        for (Path directory : directories) {
+            if (Files.isReadable(directory)
+                    && Files.isWritable(directory)
+                    && device.equals(Files.getAttribute(directory, "unix:dev"))) {
+                syncDirectory(directory);
+            }
+        }
     }
 
     /** A root that has been deleted or unmounted is not created again. */
