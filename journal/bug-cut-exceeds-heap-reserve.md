@@ -13,6 +13,6 @@ cut was rejected, because a book can grow without one; the pages' capacity, beca
 
 **Tests.** `HeapMonitorTest.stopsFillsWhileACutOfAllRowsStillFits` and `PositionStoreTest.tracksTheSizeOfItsRowsInACut`.
 
-**Limit.** The allowance for fills in flight is still a measured margin, and a cut's reference data is not counted.
+**Limit.** A cut's reference data is not counted. [Fills in flight](bug-page-copies-exhaust-heap.md) have their own bound.
 
 **Cost.** By calculation, a large heap of typical rows stops at 72% instead of 78%. Two loads per row change; not measured.

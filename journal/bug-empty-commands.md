@@ -12,7 +12,7 @@ count. This is a new protocol limit, which no frame of bookings can reach.
 **The limit per frame was not enough.** A second tester sent the same bytes as frames of 32,768 commands on 512 connections. Each
 connection may have one frame, so a higher charge against its window would not bound their sum. `PreparationBudget` now limits the
 prepared commands of a session loop to 1/32 of the heap. Further frames wait unparsed, except one batch per connection. A frame that has
-started always finishes, because a copy may wait for its fills. `PreparationBudgetTest` covers the queue; the heap itself was checked with
+started always finishes, because a copy may wait for its fills. `PreparationBudgetTest` covers the queue and `SubmissionPipelineTest` its use; the heap itself was checked with
 the tester's script.
 
 **Commands that each end a batch** took about 3,000 bytes and reserved 100. A reader's 32 frames of 32,768 cut requests left a real replica with a heap of 1 GiB

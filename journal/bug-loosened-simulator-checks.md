@@ -29,4 +29,5 @@ Tests: `SaturatedLinkScenarioTest`, and the check itself. Only a timeout changed
 
 Fresh seed 8056576 got `unknown` with `out_of_order` for a retried correction. Its first attempt had been rejected under state machine version 1, which
 retains no result, and the retry followed the upgrade. Retention is promised from version 2 on, and evaluating it again could apply it out of order.
-The model now allows that answer for exactly the commands that version 1 rejected.
+The model now allows that answer for exactly the commands that version 1 rejected. `AttemptOrderTest.retryOfARejectionOfVersion1IsUnknownAfterTheUpgrade` scripts the
+sequence, and shows that the model still refuses the answer for a later rejection.

@@ -14,7 +14,7 @@ Test: `ClosedDatesTest.unconfirmedCheckpointDeletesNothingFromTheArchive`.
 ## Related leads of a model tester of the operator's tools
 
 - *The local copy was deleted before the archived name was durable,* if another replica had just renamed it or a directory sync had
-  failed. `Archive.storeFile` now always syncs the name and its parents.
+  failed. `Archive.storeFile` now always syncs the name and its parents (`DirectorySyncTest`).
 - *The read-back comes from the page cache.* True, but no loss follows: the copy is synced before it gets its name, and a failed sync
   fails the copy. Decay of the medium is left to the scrub and to the archive's own redundancy.
 - *A single voter never replaced a corrupt newest checkpoint,* although its memory held the only intact state, so the next restart lost

@@ -3,6 +3,7 @@ package io.ruthven.server.store;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.state.StateSnapshot;
 import io.ruthven.state.catalog.CheckpointCatalog;
 import io.ruthven.state.history.HistorySegment;
@@ -10,6 +11,7 @@ import io.ruthven.storage.file.DataFile;
 import io.ruthven.storage.sealed.SealedFileInfo;
 import io.ruthven.storage.sealed.SealedFileNames;
 import io.ruthven.storage.sealed.VerifiedDirectory;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -132,14 +134,23 @@ record CheckpointHeader(
         return contents == null ? List.of() : contents.coldFiles;
     }
 
-    /** Returns the checkpoint from which the open dates are read. Without a file list no earlier date is fully archived. */
-    long findOpenBasePosition() {
+    /**
+     * Returns the checkpoint from which the open dates are read. Without a file list no earlier date is fully archived.
+     * A booking from before the last archived date's own day does not count: it may have a mistyped year, which never closes.
+     */
+    long findOpenBasePosition(Collection<CutInfo> endOfDayCuts) {
         if (findFileListName().isEmpty()) {
             return 0;
         }
         Set<String> hotNames = Set.copyOf(listHotNames());
+        long previousEndOfDayPosition = endOfDayCuts.stream()
+                .mapToLong(CutInfo::position)
+                .filter(cutPosition -> cutPosition < checkpoints.get(0))
+                .max()
+                .orElse(0);
         return segments.stream()
-                .filter(segment -> hotNames.contains(formatName(segment)))
+                .filter(segment ->
+                        segment.endPosition() > previousEndOfDayPosition && hotNames.contains(formatName(segment)))
                 .mapToLong(HistorySegment::startPosition)
                 .reduce(checkpoints.get(0), Math::min);
     }

@@ -1,6 +1,7 @@
 package io.ruthven.server.store;
 
 import io.ruthven.history.StoredSegments;
+import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.state.catalog.CatalogTable;
 import io.ruthven.state.catalog.CheckpointCatalog;
 import io.ruthven.state.catalog.StoredFile;
@@ -10,6 +11,7 @@ import io.ruthven.storage.sealed.ColdFileLookup;
 import io.ruthven.storage.sealed.SealedFileInfo;
 import io.ruthven.storage.sealed.SealedFileNames;
 import io.ruthven.storage.sealed.VerifiedDirectory;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -36,20 +38,24 @@ final class ColdFileSet implements ColdFileLookup, StoredSegments {
     /** The newest retained checkpoint at or below {@link #openBasePosition}, or -1 until it has been looked up. */
     private volatile long baseCheckpointPosition = -1;
 
-    ColdFileSet(CheckpointHeader header, CheckpointCatalog checkpoints) {
-        this(header, checkpoints.getFileList(), checkpoints::getBaseCheckpoint);
+    ColdFileSet(CheckpointHeader header, CheckpointCatalog checkpoints, Collection<CutInfo> endOfDayCuts) {
+        this(header, checkpoints.getFileList(), checkpoints::getBaseCheckpoint, endOfDayCuts);
     }
 
     private ColdFileSet(CheckpointHeader header, CatalogTable fileList) {
-        this(header, fileList, LongUnaryOperator.identity());
+        this(header, fileList, LongUnaryOperator.identity(), List.of());
     }
 
-    private ColdFileSet(CheckpointHeader header, CatalogTable fileList, LongUnaryOperator baseCheckpointFinder) {
+    private ColdFileSet(
+            CheckpointHeader header,
+            CatalogTable fileList,
+            LongUnaryOperator baseCheckpointFinder,
+            Collection<CutInfo> endOfDayCuts) {
         this.baseCheckpointFinder = baseCheckpointFinder;
         this.header = header;
         this.fileList = fileList;
         hotNames = Set.copyOf(header.listHotNames());
-        openBasePosition = header.findOpenBasePosition();
+        openBasePosition = header.findOpenBasePosition(endOfDayCuts);
         header.listRecentColdFiles().forEach(file -> recentFiles.put(file.name(), file));
     }
 

@@ -354,7 +354,10 @@ final class FileRecovery {
     private void completeLoad(Load request, CheckpointHeader header, LoadedState state) {
         catalog.abortInstallation();
         catalog.deleteCorruptFilesAfter(header.position());
-        adoptCheckpoint(new ColdFileSet(header, state.stateMachine().getCheckpoints()));
+        adoptCheckpoint(new ColdFileSet(
+                header,
+                state.stateMachine().getCheckpoints(),
+                state.stateMachine().getCuts().getEndOfDayCuts()));
         coldFiles.checkAllFiles();
         hasLoaded = true;
         peerCheckpointNeed = null;

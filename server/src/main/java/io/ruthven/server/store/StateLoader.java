@@ -69,7 +69,8 @@ final class StateLoader {
                 checkpointFiles.readState(header.position(), history, positions, onHistoryConfigured);
         stateMachine.setUnitChangeResults(environment.settings().unitChangeResults());
         new CatalogFiles(environment, historyEnvironment.onCorruptFile()).attachFiles(stateMachine);
-        history.setStoredSegments(new ColdFileSet(header, stateMachine.getCheckpoints()));
+        history.setStoredSegments(new ColdFileSet(
+                header, stateMachine.getCheckpoints(), stateMachine.getCuts().getEndOfDayCuts()));
         String checksum = header.position() == 0
                 ? ""
                 : SealedFile.readInfo(checkpointFiles.directory(), header.getFileName())

@@ -162,7 +162,12 @@ public final class StateStore {
             snapshot.close();
             environment.sequencer().execute(() -> {
                 if (state.equals(current)) {
-                    releaseSupersededFiles(state.history(), new ColdFileSet(header, snapshot.getCheckpoints()));
+                    releaseSupersededFiles(
+                            state.history(),
+                            new ColdFileSet(
+                                    header,
+                                    snapshot.getCheckpoints(),
+                                    state.stateMachine().getCuts().getEndOfDayCuts()));
                     unwrittenCheckpointCount--;
                     callback.accept(file.formatChecksum());
                     written.complete(null);

@@ -52,19 +52,35 @@ class SubmissionPipelineTest {
         assertThat(admissionTasks).hasSize(3);
     }
 
-    /** Uses a new connection. */
+    @Test
+    void framesOfEmptyCommandsOnManyConnectionsStayUnparsedBeyondTheBudget() {
+        for (int connection = 0; connection < 16; connection++) {
+            submitFrame(new byte[Request.Submit.MAX_COMMAND_COUNT]);
+        }
+        // A parsed frame takes about 3 MiB.
+        assertThat(admissionTasks).hasSize(8);
+
+        submitFrame(new byte[1]);
+        assertThat(admissionTasks).hasSize(9);
+    }
+
     private void submitCommands(Command command, int commandCount) {
         ByteWriter commands = new ByteWriter();
         for (int index = 0; index < commandCount; index++) {
             command.encode(commands);
         }
+        submitFrame(commands.toByteArray());
+    }
+
+    /** Uses a new connection. */
+    private void submitFrame(byte[] commands) {
         new SubmissionPipeline(
                         codec,
                         "reader",
                         new CommandPermissions(category -> true, source -> true),
                         2,
                         (response, cost) -> {})
-                .addSubmission(1, new SubmitHeader(), new ByteReader(commands.toByteArray()), 0);
+                .addSubmission(1, new SubmitHeader(), new ByteReader(commands), 0);
         while (!loopTasks.isEmpty()) {
             loopTasks.remove().run();
         }

@@ -253,6 +253,41 @@ class ClosedDatesTest {
                 .isCompletedWithValue(replica.cutChecksums.get(position).getNow(""));
     }
 
+    @Test
+    void fillWithAMistypedYearKeepsNoLaterClosedDateOnTheDisk() {
+        peer.settings = StoreSettings.TINY.withArchive(new MemoryDirectory(1));
+        peer.restart();
+        peer.applyThrough(1);
+        applyCommand(
+                peer, Fill.of(new FillId(FIRST_DATE.plusYears(36), 1, "typo"), 1, 1, BigDecimal.ONE, BigDecimal.ONE));
+
+        List<Long> pins = runDates(peer, 0, 8);
+
+        assertThat(listHistory(peer))
+                .map(SealedFileNames::parseNumber)
+                .contains(pins.get(0))
+                .noneMatch(position -> position > pins.get(0) && position <= pins.get(6));
+    }
+
+    @Test
+    void nightSessionBeforeTheLastEndOfDayNeedsNoArchive() {
+        peer.settings = StoreSettings.TINY.withArchive(new MemoryDirectory(1));
+        peer.restart();
+        peer.applyThrough(1);
+        runDates(peer, 0, 5);
+        applyCommand(
+                peer, Fill.of(new FillId(FIRST_DATE.plusDays(6), 1, "night"), 1, 1, BigDecimal.ONE, BigDecimal.ONE));
+        long position = applyCommand(peer, new CreateCut("night", ""));
+        applyCommand(peer, new Checkpoint());
+        runDates(peer, 5, 6);
+
+        peer.settings = StoreSettings.TINY.withArchive(new MemoryDirectory(2));
+        peer.restart();
+
+        assertThat(peer.rebuildCut(position))
+                .isCompletedWithValue(peer.cutChecksums.get(position).getNow(""));
+    }
+
     /** Runs one date per second of log time, and returns the positions of their end-of-day cuts. */
     private static List<Long> runDates(StoreFixture replica, int firstDay, int endDay) {
         List<Long> pins = new ArrayList<>();

@@ -7,8 +7,17 @@ import io.ruthven.client.transport.Dialer;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.consensus.RaftSettings;
 import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.AdvanceLogTime;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.PutAccount;
+import io.ruthven.protocol.command.PutInstrument;
+import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.handshake.Purpose;
 import io.ruthven.protocol.wire.ClientSequence;
 import io.ruthven.protocol.wire.Request;
@@ -17,16 +26,19 @@ import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.simulator.platform.Scheduler;
 import io.ruthven.simulator.platform.SimulatedProcess;
+import io.ruthven.state.StateMachine;
+import java.math.BigDecimal;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Submits numbered attempts as a client of the wire protocol. Durations are in virtual time. */
 class AttemptOrderTest {
     private final SimulatedCluster cluster = new SimulatedCluster(new Scheduler(1), 3, RaftSettings.DEFAULT, 100_000);
-    private final SimulatedReplica leader;
+    private SimulatedReplica leader;
 
-    AttemptOrderTest() {
+    private void bootstrapCluster() {
         cluster.bootstrap();
         cluster.runFor(Duration.ofSeconds(2));
         leader = cluster.findLeader().orElseThrow();
@@ -34,6 +46,7 @@ class AttemptOrderTest {
 
     @Test
     void retryIsNotLoggedAgainAfterThousandsOfOtherClients() {
+        bootstrapCluster();
         LeaderSession client = new LeaderSession();
         LeaderSession[] others = {new LeaderSession(), new LeaderSession()};
         int clientCount = 4200;
@@ -54,6 +67,7 @@ class AttemptOrderTest {
 
     @Test
     void unnumberedAttemptDoesNotWaitForAnIndexThatALaterTermHasTruncated() {
+        bootstrapCluster();
         LeaderSession client = new LeaderSession();
         cluster.getNetwork()
                 .setPartition((sender, recipient) -> sender.equals(leader.getHost())
@@ -77,6 +91,37 @@ class AttemptOrderTest {
                         && Result.decode(new ByteReader(results.results())).isSuccess());
     }
 
+    /** Version 1 retains no result, and evaluating the fill again would apply it after the definitions that followed it. */
+    @Test
+    void retryOfARejectionOfVersion1IsUnknownAfterTheUpgrade() {
+        cluster.getReplicas().forEach(replica -> replica.restartWithVersion(1));
+        bootstrapCluster();
+        Fill fill = Fill.of(new FillId(LocalDate.of(2027, 1, 4), 1, "early"), 1, 1, BigDecimal.ONE, BigDecimal.TEN);
+        assertThat(submitAndAwait(1, 0, fill).status()).isEqualTo(Status.REJECTED);
+        cluster.getReplicas().forEach(replica -> replica.restartWithVersion(StateMachine.VERSION));
+        cluster.runFor(Duration.ofSeconds(3));
+        leader = cluster.findLeader().orElseThrow();
+        submitAndAwait(1, 1, new PutAccount(new Account(1, "account", "")));
+        submitAndAwait(1, 2, new PutInstrument(new Instrument(1, "ACME", BigDecimal.ONE)));
+
+        Result retry = submitAndAwait(2, 0, fill);
+
+        assertThat(retry).isEqualTo(Result.ofUnknown(Reason.OUT_OF_ORDER));
+        assertThat(cluster.getModel().isValidResult(fill, retry)).isTrue();
+        Fill laterFill = Fill.of(new FillId(fill.id().tradeDate(), 1, "later"), 2, 1, BigDecimal.ONE, BigDecimal.TEN);
+        Result rejection = submitAndAwait(2, 3, laterFill);
+        assertThat(submitAndAwait(3, 3, laterFill))
+                .isEqualTo(rejection)
+                .isEqualTo(Result.ofRejected(Reason.UNKNOWN_ACCOUNT));
+        assertThat(cluster.getModel().isValidResult(laterFill, retry)).isFalse();
+    }
+
+    private Result submitAndAwait(long attempt, long sequence, Command command) {
+        Response response = cluster.awaitResult(
+                new LeaderSession().submitCommand(new ClientSequence(1, sequence, 0), attempt, command));
+        return Result.decode(new ByteReader(((Response.Results) response).results()));
+    }
+
     private final class LeaderSession {
         private final SimulatedProcess process =
                 cluster.startClient(ClientSettings.DEFAULT).getProcess();
@@ -88,8 +133,11 @@ class AttemptOrderTest {
 
         /** Submits the first command of {@code clientId}. It has no identity, so only its number reveals a retry. */
         CompletableFuture<Response> submitCommand(long clientId, long attempt) {
-            Request request = new Request.Submit(
-                    term, attempt, Watermark.NONE, new ClientSequence(clientId, 0, 0), new AdvanceLogTime().toBytes());
+            return submitCommand(new ClientSequence(clientId, 0, 0), attempt, new AdvanceLogTime());
+        }
+
+        CompletableFuture<Response> submitCommand(ClientSequence sequence, long attempt, Command command) {
+            Request request = new Request.Submit(term, attempt, Watermark.NONE, sequence, command.toBytes());
             CompletableFuture<Response> response = new CompletableFuture<>();
             loop.execute(() -> connection.send(request, response::complete));
             return response;
