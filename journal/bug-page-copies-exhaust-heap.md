@@ -8,7 +8,9 @@
 | --- | --- | --- | --- |
 | 8.2 million rows; a burst of fills during a checkpoint, with writes of 300 ms | 964 MB | 1,384 MB, then `OutOfMemoryError` in `eod` | 1,077 MB, and `eod` completes |
 | 3.3 million rows; 8 cuts with 60,000 fills after each; a restart | 609 MB | `OutOfMemoryError` during the replay | 860 MB, healthy |
-| The same cuts and fills while a follower is paused | 600 MB | PAUSED_RESULT | 947 MB, healthy |
+| The same cuts and fills while a follower is paused | 600 MB | 1,322 MB and `memory_full` | 947 MB, healthy |
+
+The restart succeeds without the fix if the cuts are left out.
 
 **Cause.** While a snapshot is open, a fill of 40 bytes copies a page of 7 KiB, and the pool never frees a page. `memory_full` stops only admission.
 The leader could have 8 MiB of unapplied commands, and each shard 65,536 queued changes. A replica that catches up was not limited at all: it
