@@ -19,5 +19,5 @@ and 2 without it) and `EntryPreparerTest`. The case then gave 99,092 to 101,148 
 
 **Cost.** An unapplied amendment holds a copy of its chain's records, and a follower looks each amendment up twice. Not measured.
 
-**What remains.** Apply still reads a block itself for a false positive of the index, 3.6 in a million lookups at a billion IDs, and for a
-retry of an old booking that the leader has logged instead of answering it.
+**What remains.** Apply still reads a block itself for a false positive of the index, 3.6 in a million lookups at a billion IDs, if later reads have evicted it.
+[Logged retries](bug-logged-retries-block-sequencer.md) are now preloaded.

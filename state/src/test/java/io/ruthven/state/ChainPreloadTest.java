@@ -75,6 +75,22 @@ class ChainPreloadTest {
     }
 
     @Test
+    void loggedRetriesNeedNoBlockingRead() {
+        Command[] bookings = {
+            createCancel("b", "a"), FEE, Group.of(createFill("x", "1", "1"), createFill("y", "1", "1"))
+        };
+        List.of(bookings).forEach(state::requireApplied);
+        blockingReadCount = 0;
+
+        assertThat(bookings)
+                .allMatch(booking -> applyBatch(preloadBatch(booking)).status() == Status.DUPLICATE);
+        assertThat(applyBatch(preloadBatch(createFill("a", "1", "1"))).reason()).isEqualTo(Reason.CANCELLED);
+        assertThat(applyBatch(preloadBatch(createFill("x", "2", "1"))).status()).isEqualTo(Status.CONFLICT);
+
+        assertThat(blockingReadCount).isZero();
+    }
+
+    @Test
     void recordWhoseDateClosesAfterThePreloadIsNotUsed() {
         Command[] commands = {createFill("a", "1", "1"), createCancel("b", "a")};
         PreparedBatch batch = preloadBatch(commands);
@@ -87,6 +103,7 @@ class ChainPreloadTest {
         ByteWriter writer = new ByteWriter();
         List.of(commands).forEach(command -> command.encode(writer));
         PreparedBatch batch = StateFixture.parseBatch(writer.toByteArray());
+        state.machine.createResolver().resolveBatch(batch);
         state.machine.preloadChains(batch).join();
         return batch;
     }

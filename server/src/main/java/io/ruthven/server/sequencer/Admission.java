@@ -200,6 +200,9 @@ final class Admission {
         lastSubmitter = queue;
         fence.recordAdmission(batch);
         proposals.addBatch(batch);
+        if (queue.earlyResults.hasDiscardedResult()) {
+            applier.preloadRetries(batch.commands);
+        }
         return true;
     }
 

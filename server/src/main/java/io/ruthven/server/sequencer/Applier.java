@@ -9,9 +9,12 @@ import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.server.store.LoadedState;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.history.FillHistory;
+import io.ruthven.state.prepare.PreparedBatch;
 import io.ruthven.storage.file.CorruptFileException;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +34,10 @@ final class Applier {
     /** Each pins a snapshot. {@link Admission} stays below this, so only a replica with a slower disk waits. */
     private static final int MAX_UNWRITTEN_CHECKPOINT_COUNT = 4;
 
+    /** History reads for an own batch, whose entry is not below {@code minIndex}. */
+    private record Preload(long minIndex, CompletableFuture<Void> reads) {}
+
+    private final ArrayDeque<Preload> preloads = new ArrayDeque<>();
     private final ReplicatedLog raft;
     private final Proposals proposals;
     private final ReplicaListener listener;
@@ -59,6 +66,7 @@ final class Applier {
         this.preparation = preparation;
         catalogPreloader = new CatalogPreloader(preparation);
         entryCheck = entry -> unwrittenCheckpointCount.getAsInt() < MAX_UNWRITTEN_CHECKPOINT_COUNT
+                && arePreloadsDone(entry.index())
                 && throttle.allowsApply(getState(), entry)
                 && getPreparer().checkEntry(entry)
                 && (proposals.isOwnEntry(entry) || catalogPreloader.checkEntry(getState(), entry));
@@ -67,6 +75,7 @@ final class Applier {
     void discardState() {
         loaded = null;
         preparer = null;
+        preloads.clear();
         proposals.failAll(new Failure(ErrorCode.UNAVAILABLE, "the replica is loading a checkpoint"));
     }
 
@@ -77,6 +86,19 @@ final class Applier {
         updateWatermark();
         listener.onCheckpointLoaded(state.metadata());
         raft.onCheckpointLoaded(state.metadata());
+    }
+
+    /** Reads the originals of the retries in a batch that has just been admitted, so that apply does not block for them. */
+    void preloadRetries(PreparedBatch commands) {
+        preloads.add(new Preload(raft.getStatus().lastIndex(), getState().preloadChains(commands)));
+    }
+
+    /** A failed read is left to apply, which repeats it. */
+    private boolean arePreloadsDone(long index) {
+        while (!preloads.isEmpty() && preloads.element().reads.isDone()) {
+            preloads.remove();
+        }
+        return preloads.isEmpty() || preloads.element().minIndex > index;
     }
 
     CatalogPreloader getCatalogPreloader() {

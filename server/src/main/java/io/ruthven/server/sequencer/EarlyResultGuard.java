@@ -16,6 +16,8 @@ final class EarlyResultGuard {
     private final UnappliedCommands loggedCommands = new UnappliedCommands();
     private final UnappliedCommands commandsOtherThanFills = new UnappliedCommands();
 
+    private boolean hasDiscardedResult;
+
     /** Runs directly before {@code commands} are logged. Their lookups included {@code lookupPosition}. */
     void discardOutdatedResults(
             PreparedBatch commands, long entryNumber, long lookupPosition, RecentAmendments amendments) {
@@ -23,6 +25,7 @@ final class EarlyResultGuard {
         while (firstLoggedIndex < commands.getCommandCount() && commands.hasEarlyResult(firstLoggedIndex)) {
             firstLoggedIndex++;
         }
+        hasDiscardedResult = false;
         for (int index = commands.findSingleApplyCommand(0);
                 index < commands.getCommandCount();
                 index = commands.findSingleApplyCommand(index + 1)) {
@@ -39,6 +42,7 @@ final class EarlyResultGuard {
                 // Only an amendment that names this fill can be its first.
                 if (isLookupOutdated && amendments.mayBeAmendedAfter(commands.getCommand(index), lookupPosition)) {
                     commands.discardEarlyResult(index);
+                    hasDiscardedResult = true;
                 }
             } else if ((isLookupOutdated || !commands.isSingleFill(index)) && isRepeatedBooking(commands, index)) {
                 Result result = Objects.requireNonNull(commands.getResult(index));
@@ -51,12 +55,18 @@ final class EarlyResultGuard {
                         || result.reason() == Reason.PENDING
                         || (result.status() == Status.CONFLICT && commands.getCommand(index) instanceof Group)) {
                     commands.discardEarlyResult(index);
+                    hasDiscardedResult = true;
                 }
             }
         }
         if (firstLoggedIndex < commands.getCommandCount()) {
             loggedCommands.recordAdmission(entryNumber);
         }
+    }
+
+    /** Returns whether the last batch has a repeat that is logged after all. */
+    boolean hasDiscardedResult() {
+        return hasDiscardedResult;
     }
 
     /** Reports that the entries through {@code entryNumber} have applied at or below {@code position}. */

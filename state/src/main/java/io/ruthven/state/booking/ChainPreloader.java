@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Reads the records that one batch's amendments and reversals will need, so that apply does not block for the disk. */
+/** Reads the records that one batch's amendments, reversals and logged retries will need, so that apply does not block for the disk. */
 final class ChainPreloader {
     private static final CompletableFuture<Void> COMPLETED = CompletableFuture.allOf();
 
@@ -26,9 +26,10 @@ final class ChainPreloader {
         this.recorder = recorder;
     }
 
-    /** Leaves the records with {@code batch}. The future completes on the sequencer, perhaps at once. */
+    /** Leaves the records with the resolved {@code batch}. The future completes on the sequencer, perhaps at once. */
     static CompletableFuture<Void> preloadChains(HistoryRecorder recorder, PreparedBatch batch) {
-        if (batch.hasOnlyFills()) {
+        int firstRetryIndex = findPossibleRetry(recorder, batch, 0);
+        if (batch.hasOnlyFills() && firstRetryIndex == batch.getCommandCount()) {
             return COMPLETED;
         }
         ChainPreloader preloader = new ChainPreloader(recorder);
@@ -49,7 +50,32 @@ final class ChainPreloader {
                 }
             }
         }
+        for (int index = firstRetryIndex;
+                index < batch.getCommandCount();
+                index = findPossibleRetry(recorder, batch, index + 1)) {
+            IdentityCheck.getBookings(batch.getCommand(index))
+                    .forEach(booking -> reads.add(preloader.preloadChain(booking.id())));
+        }
         return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Returns the first command from {@code startIndex} on whose own identity apply may have to read, or else the command count. */
+    private static int findPossibleRetry(HistoryRecorder recorder, PreparedBatch batch, int startIndex) {
+        int index = batch.findSingleApplyCommand(startIndex);
+        while (index < batch.getCommandCount() && (batch.hasEarlyResult(index) || !mayBeOld(recorder, batch, index))) {
+            index = batch.findSingleApplyCommand(index + 1);
+        }
+        return index;
+    }
+
+    private static boolean mayBeOld(HistoryRecorder recorder, PreparedBatch batch, int commandIndex) {
+        for (int index = batch.getFirstFill(commandIndex); index < batch.getFirstFill(commandIndex + 1); index++) {
+            if (batch.getFills().mayBeOld(index)
+                    && recorder.getRecentFills().findPosition(batch, index) == RecentFills.NO_POSITION) {
+                return true;
+            }
+        }
+        return !batch.hasOnlyFills(commandIndex);
     }
 
     PreloadedRecords getRecords() {
