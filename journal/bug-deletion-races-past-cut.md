@@ -11,4 +11,5 @@ and the history records it as a plain deletion, so older readers meet no new cod
 **Test.** `HistoryDeletionTest`.
 
 **Cost.** A new command type. Apply scans the cuts of the range, which a worker has read before; beyond the catalog's cache of 256 blocks it reads them itself.
-Under version 2 the race remains.
+Version 2 cannot log the condition, and its leader cannot tell whether the operator has consented. The command therefore needs `--release-cuts` under that version
+(`HistoryDeleteCommandTest.everyDeletionUnderVersion2NeedsConsent`), so a scheduled deletion fails until an upgrade is complete. The command of 0.2.0 keeps the race.

@@ -71,9 +71,10 @@ public final class HistoryCommand {
             long position = limit.tradeDate == null ? limit.position : findEndOfDayPosition(cuts, limit.tradeDate);
             if (!releasesCuts) {
                 requireNoIntradayCut(cuts, position);
+                requireCheckInLog(client);
             }
-            Result result = client.submit(new DeleteHistory(position, releasesCuts || !canCheckCutsInLog(client)))
-                    .join();
+            Result result =
+                    client.submit(new DeleteHistory(position, releasesCuts)).join();
             if (result.status() == Status.CONFLICT) {
                 throw describeRetainedCut(result.position(), position);
             }
@@ -99,9 +100,14 @@ public final class HistoryCommand {
         }
 
         /** Only the logged check detects a past cut that is requested after {@link #requireNoIntradayCut}. */
-        private static boolean canCheckCutsInLog(RuthvenClient client) {
-            return client.getStatus().join().findStateMachineVersion().orElse(Integer.MAX_VALUE)
-                    >= CommandType.DELETE_UNUSED_HISTORY.getMinVersion();
+        private static void requireCheckInLog(RuthvenClient client) {
+            int version = client.getStatus().join().findStateMachineVersion().orElse(Integer.MAX_VALUE);
+            if (version >= CommandType.DELETE_HISTORY.getMinVersion()
+                    && version < CommandType.DELETE_UNUSED_HISTORY.getMinVersion()) {
+                throw new CommandFailedException(
+                        "no retained cut needs this history, but state machine version " + version
+                                + " would also release a past cut that is requested meanwhile; complete the upgrade, or add --release-cuts");
+            }
         }
 
         private static CommandFailedException describeRetainedCut(long cutPosition, long position) {

@@ -13,13 +13,7 @@ class HistoryDeleteCommandTest {
     @Test
     void deletionOfADateWithoutRestatementNeedsConsentToReleaseACut(@TempDir Path directory) throws IOException {
         try (ClusterFixture cluster = ClusterFixture.start(directory, LocalClusterSettings.DEFAULT)) {
-            cluster.loadCsv("instruments", "instrument_id,symbol,multiplier\n1,A,1\n")
-                    .assertExitStatus(0);
-            cluster.loadCsv("accounts", "account_id,name,desk\n1,alpha,\n").assertExitStatus(0);
-            cluster.loadCsv(
-                            "fills",
-                            "trade_date,source,fill_id,account_id,instrument_id,quantity,price\n2020-03-02,1,F,1,1,1,1\n")
-                    .assertExitStatus(0);
+            loadFill(cluster);
             Path file = directory.resolve("intraday.cut");
             Object position = cluster.runJson("cut", "create", "--output", file).get("position");
             Object pinned = cluster.runJson(
@@ -37,5 +31,39 @@ class HistoryDeleteCommandTest {
             cluster.runCommand("cut", "get", position, "--output", file).assertExitStatus(1);
             cluster.runJson("cut", "get", pinned, "--output", file);
         }
+    }
+
+    /** Its log cannot refuse the deletion if a past cut is requested meanwhile. */
+    @Test
+    void everyDeletionUnderVersion2NeedsConsent(@TempDir Path directory) throws IOException {
+        try (ClusterFixture cluster = ClusterFixture.start(
+                directory,
+                LocalClusterSettings.DEFAULT.withReplicaCount(1).withServerSetting("max_state_machine_version", "2"))) {
+            loadFill(cluster);
+            Object pinned = cluster.runJson(
+                            "eod", "--trade-date", "2020-03-02", "--output-directory", directory.resolve("eod"))
+                    .get("position");
+
+            assertThat(cluster.runCommand("history", "delete", "--through-date", "2020-03-02")
+                            .assertExitStatus(1)
+                            .err())
+                    .contains("version 2", "--release-cuts");
+            assertThat(cluster.runJson("history", "show").get("oldest_position").asLong())
+                    .isZero();
+            cluster.runJson("history", "delete", "--through-date", "2020-03-02", "--release-cuts");
+
+            assertThat(cluster.runJson("history", "show").get("oldest_position"))
+                    .isEqualTo(pinned);
+        }
+    }
+
+    private static void loadFill(ClusterFixture cluster) {
+        cluster.loadCsv("instruments", "instrument_id,symbol,multiplier\n1,A,1\n")
+                .assertExitStatus(0);
+        cluster.loadCsv("accounts", "account_id,name,desk\n1,alpha,\n").assertExitStatus(0);
+        cluster.loadCsv(
+                        "fills",
+                        "trade_date,source,fill_id,account_id,instrument_id,quantity,price\n2020-03-02,1,F,1,1,1,1\n")
+                .assertExitStatus(0);
     }
 }
