@@ -65,7 +65,7 @@ final class HealthMonitor {
 
     /** Must be called once per tick interval. */
     void tick(long nowNs) {
-        if (!peers.getSlownessDetector().takeSample(nowNs)) {
+        if (!peers.getSlownessDetector().takeSample(nowNs, peers.getQuorumDistanceMs() * 1_000_000)) {
             return;
         }
         publishSlowness(peers.getSlownessDetector().getSlowness());

@@ -80,6 +80,9 @@ final class PeerLink implements DialHandler {
     /** When this voter sent the latest status that the peer is known to have received, plus its wait there. */
     private long echoNs;
 
+    /** The shortest round trip of this connection, which is due to distance; {@link Long#MAX_VALUE} before the first. */
+    private long minRoundTripMs;
+
     private int silentTickCount;
     private int lateStatusCount;
     private int delayedTickCount;
@@ -118,17 +121,27 @@ final class PeerLink implements DialHandler {
             return null;
         }
         long nowNs = clock.getMonotonicNs();
-        long waitNs = Math.max(0, Math.min(nowNs - statusArrivalNs, TICK_INTERVAL_NS));
         return new LinkStatus(
                 peerId,
-                Math.max(0, nowNs - waitNs - echoNs) / 1_000_000,
+                Math.max(0, computeRoundTripMs(nowNs) - getDistanceCorrectionMs()),
                 probe.isFailing(),
-                peerStatus.monotonicNs() + waitNs);
+                peerStatus.monotonicNs() + computeWaitNs(nowNs));
+    }
+
+    long getDistanceCorrectionMs() {
+        return LinkStatus.computeDistanceCorrectionMs(minRoundTripMs);
+    }
+
+    private long computeRoundTripMs(long nowNs) {
+        return Math.max(0, nowNs - computeWaitNs(nowNs) - echoNs) / 1_000_000;
+    }
+
+    private long computeWaitNs(long nowNs) {
+        return Math.max(0, Math.min(nowNs - statusArrivalNs, TICK_INTERVAL_NS));
     }
 
     boolean isDelayed() {
-        LinkStatus link = measureLink();
-        return link != null && link.roundTripMs() > MAX_ROUND_TRIP_MS;
+        return isConnected() && computeRoundTripMs(clock.getMonotonicNs()) > MAX_ROUND_TRIP_MS;
     }
 
     /** Returns the highest state machine version that the connected incarnation accepts, or 1 if none is connected. */
@@ -136,7 +149,7 @@ final class PeerLink implements DialHandler {
         return peerStatus == null ? 1 : peerStatus.supportedVersion();
     }
 
-    private boolean isConnected() {
+    boolean isConnected() {
         return peerStatus != null;
     }
 
@@ -263,6 +276,7 @@ final class PeerLink implements DialHandler {
         dialAttempt = null;
         connection = authenticated;
         echoNs = clock.getMonotonicNs();
+        minRoundTripMs = Long.MAX_VALUE;
         authenticated.enableBackgroundWrites();
         sendPeerStatus();
     }
@@ -275,6 +289,9 @@ final class PeerLink implements DialHandler {
         echoNs = status.links() == null
                 ? statusArrivalNs
                 : status.findLink(ownId).map(LinkStatus::echoNs).orElse(echoNs);
+        if (status.findLink(ownId).isPresent()) {
+            minRoundTripMs = Math.min(minRoundTripMs, computeRoundTripMs(statusArrivalNs));
+        }
         if (isFirst) {
             probe.setPeerConnected(true);
             lastCloseReason = "";

@@ -136,4 +136,15 @@ final class Peers {
                 .filter(Objects::nonNull)
                 .toList();
     }
+
+    /** Returns the part of a heartbeat round that is due to the distance of the nearest majority. */
+    long getQuorumDistanceMs() {
+        long[] correctionsMs = Stream.of(links)
+                .filter(PeerLink::isConnected)
+                .mapToLong(PeerLink::getDistanceCorrectionMs)
+                .sorted()
+                .toArray();
+        int peerCount = Math.min(correctionsMs.length, links.length / 2);
+        return peerCount == 0 ? 0 : correctionsMs[peerCount - 1];
+    }
 }

@@ -55,14 +55,16 @@ final class SlownessDetector {
     }
 
     /** Must be scheduled every {@code tickIntervalNs}. Returns whether the sample completed a window. */
-    boolean takeSample(long nowNs) {
+    boolean takeSample(long nowNs, long quorumDistanceNs) {
         long durableIndex = log.getDurableIndex();
         lagNs = lagDelay.measureNs(raft.getClusterCommitIndex(), Math.min(durableIndex, raft.getAppliedIndex()), nowNs);
         lag.addSample(lagNs);
         disk.addSample(diskDelay.measureNs(log.getLastIndex(), durableIndex, nowNs));
         link.addSample(Math.max(
                 linkDelay.measureNs(log.getLastIndex(), raft.getMajoritySentIndex(), nowNs),
-                transitDelay.measureNs(raft.getRound(), raft.getConfirmedRound(), nowNs) - MAX_ROUND_TRIP_NS));
+                transitDelay.measureNs(raft.getRound(), raft.getConfirmedRound(), nowNs)
+                        - MAX_ROUND_TRIP_NS
+                        - quorumDistanceNs));
         long latenessNs = Math.max(0, nowNs - lastSampleNs - tickIntervalNs);
         cpu.addSample(latenessNs);
         contention.addSample(latenessNs);
