@@ -13,6 +13,9 @@ These attempts were run with DuckDB 1.5.1 on files from pyarrow 25:
 | Add a column whose name has the scale, to force a schema error | Rounded alike; only selected columns are matched |
 | Rename the wider column | An error instead of rounding, but no query finds `quantity` in that file any more |
 | `DECIMAL(37, 18)` for all quantities | `quantity * mark` overflows for 100 x 50, in every book. Released files would still round later ones |
+| An unused dictionary entry above 10^19, so that only the conversion fails | Rounded alike |
+| Column statistics with a maximum above 10^19 | Rounded alike |
+| `DECIMAL(40, 18)` | DuckDB read 8895999183852818 for 0.123456789012, even from that file alone |
 
 The earlier file decides the type, so a later one can only make the query fail, and both ways to do that break queries that are exact
 today. `ExportTest.quantityOfANewFinerInstrumentKeepsItsDigitsInAQueryWithAnEarlierExport` stays an expected failure.

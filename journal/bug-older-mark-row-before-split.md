@@ -1,13 +1,23 @@
-# A split does not convert an older row of marks that were loaded before it
+# A split did not affect an older row of marks that were loaded before it
 
-**Found by** a model tester of end of day and risk. **It is open.**
+**Found by** a model tester of end of day and risk. No shared case.
 
 **Symptom.** A file with today's `--as-of` dates one row yesterday, and that instrument's split of today is booked afterwards. 400 shares
-keep the mark 100 until the next load. The other order is refused.
+kept the mark 100 until the next load. The other order is refused.
 
-**Cause.** The loader checks a row's date against the booked splits, but the cluster gets one date per version.
+**Cause.** The loader checked a row's date against the booked splits, but the cluster got one date per version.
 
-**Options, judged by reasoning; none was built.** A date per mark needs a new command and checksum. Refusing every older row refuses each
-file of last prices. Loading them as hidden base versions could make a partial version live.
+**Fix**, under version 3. The loader first uploads the dates that differ from the version's, and the commit stores them in the marks' origins. A split between a row's date
+and the version's leaves no mark, so reports name the instrument until a new one is loaded.
 
-**Test.** `ValuationTest.splitConvertsAnOlderRowOfMarksThatWereLoadedBeforeIt` is the expected failure.
+| Option, judged by reasoning | Why not |
+| --- | --- |
+| Convert by the row's date | A vendor may adjust a last price and keep its date, and a UTC timestamp of Sydney's morning has the previous date. Both are right today and would become wrong |
+| Dates in each chunk | A full chunk with 192 dates exceeds a history record |
+| A new command | Old cuts need it in the history, which released readers could not decode. The dates are a second upload of ordinary chunks |
+| Refuse every older row | That refuses each file of last prices |
+
+**Tests.** `ValuationTest.splitBetweenARowsDateAndItsVersionsDateRemovesTheMark` replaces the expected failure, which asked for the conversion.
+`MarksTest.rowDatesSurviveRestartsAndBases`.
+
+**Cost.** Such a load takes one more round trip, and up to twice the commands. The dates are no part of a version's identity.

@@ -36,3 +36,17 @@ A model tester found three. Marks were compared with their proxy's prices, which
 (`marksOfProxiedHoldingsDoNotRemoveTheLastClose`). Current marks of other holdings outvoted a split, so a jump of 20% after a mark now makes
 that holding `incomplete` (`jumpAfterOneMarkIsNoReturnAlthoughTheOtherMarksAreCurrent`); a smaller split can still be outvoted. And any `--splits`
 file disabled the check of units, although release 0.2.0 asks only for the splits before the cut (`statedListOfSplitsDoesNotOverrideAMarkInOtherUnits`).
+
+## The two remaining cases
+
+Prices alone cannot tell a small split from a price move, but the cluster can. `risk var` now asks it for the splits that were booked after the cut.
+They convert nothing, which was the objection above; they only make the checks strict for their columns
+(`ValuationTest.smallSplitThatIsBookedAfterTheCutIsNoPriceMove`). That costs one connection per report, or 5 s if the configured cluster is down.
+
+Without a cluster, both former expected failures are now `incomplete`. A history that ends before the cut must be within 20% and its largest daily change of
+the mark. That applies only to the multiplier 1, or the reports on a future would stop on the day of a crash (`largeIntradayMoveOfAFutureKeepsItsFigures`).
+A jump of 1% counts if the mark is the previous close and no other day moved as much. The price file's modification time was rejected as evidence: a copy
+would change a report's status.
+
+**No fix is possible for the rest**: without a cluster and without `--splits`, the same files result from a 10-for-9 split and from a rise of 11%. Refusing
+them refuses every offline intraday report. `smallSplitThatNoInputListsKeepsTheCutsUnits` is the expected failure.

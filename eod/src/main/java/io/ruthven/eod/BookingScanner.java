@@ -4,6 +4,8 @@ import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.command.SourceStatistics;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutFile;
 import io.ruthven.protocol.history.HistoryFilter;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
@@ -13,8 +15,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
@@ -111,35 +115,61 @@ public record BookingScanner(JobContext context, @Nullable Path extractsDirector
         Map<LocalDate, Path> archives = new TreeMap<>();
         NavigableSet<LocalDate> bookedDates = new TreeSet<>();
         NavigableSet<LocalDate> endedDates = new TreeSet<>();
+        Set<LocalDate> closedDates = new HashSet<>();
+        NavigableMap<Long, Path> manifestFilesByPosition = new TreeMap<>();
         for (Path file : listManifestFiles(root)) {
             Manifest manifest = Manifest.readFile(file);
-            if (!Extract.belongsToCluster(manifest, context)) {
+            if (!Extract.belongsToCluster(manifest, context)
+                    || file.resolveSibling("").endsWith("cluster-" + manifest.getClusterId())) {
                 continue;
             }
             endedDates.add(manifest.getTradeDate());
             bookedDates.addAll(manifest.getOpenDateFillCounts().keySet());
             bookedDates.addAll(manifest.getClosedDates());
+            closedDates.addAll(manifest.getClosedDates());
+            manifestFilesByPosition.put(manifest.getPosition(), file);
             for (LocalDate date : manifest.getClosedDates()) {
                 // The manifest of an earlier revision has no archive beside it.
                 Path archive = FillArchive.resolveFile(file.resolveSibling(""), date);
                 if (isSelected.test(date) && manifest.matchesFile(archive)) {
-                    archives.put(date, archive);
+                    Path other = archives.put(date, archive);
+                    if (other != null && !FillArchive.haveSameLines(archive, other)) {
+                        throw new EndOfDayException(
+                                "cannot tell which fills are booked, because the archives " + archive + " and " + other
+                                        + " differ; move the one that was written before a restore out of " + root);
+                    }
                 }
             }
         }
         String subject = "cannot tell which fills are booked, because " + root + " has no ";
-        if (bookedDates.floor(firstDate) == null) {
+        // Without the extract that closed the preceding date, no manifest might name firstDate.
+        LocalDate precedingDate = bookedDates.floor(firstDate);
+        if (precedingDate == null || (precedingDate.isBefore(firstDate) && !closedDates.contains(precedingDate))) {
             throw new EndOfDayException(subject + "extract of this cluster that covers " + firstDate);
+        }
+        for (LocalDate date : bookedDates) {
+            if (isSelected.test(date) && !archives.containsKey(date)) {
+                throw new EndOfDayException(subject + "archive of " + date + " that matches its manifest");
+            }
+        }
+        for (Map.Entry<Long, Path> entry : manifestFilesByPosition.entrySet()) {
+            Map.Entry<Long, Path> next = manifestFilesByPosition.higherEntry(entry.getKey());
+            LocalDate date = Manifest.readFile(entry.getValue()).getTradeDate();
+            // An end of day that leaves no date with bookings open is linked to the next one only by that one's cut.
+            if (next != null
+                    && !bookedDates.contains(date)
+                    && Manifest.readFile(next.getValue()).getTradeDate().isAfter(firstDate)) {
+                try (Cut cut = CutFile.readCut(next.getValue().resolveSibling(Extract.CUT_STEM + ".cut"))) {
+                    if (cut.getHeader().previousEndOfDayPosition() > entry.getKey()) {
+                        throw new EndOfDayException(subject + "extract of the end of day after " + date);
+                    }
+                }
+            }
         }
         for (CutInfo cut : summary.endOfDayCuts()) {
             LocalDate date = Objects.requireNonNull(cut.endOfDay()).tradeDate();
             if (isSelected.test(date.minusDays(1)) && !endedDates.contains(date)) {
                 throw new EndOfDayException(subject + "complete extract of " + date);
-            }
-        }
-        for (LocalDate date : bookedDates) {
-            if (isSelected.test(date) && !archives.containsKey(date)) {
-                throw new EndOfDayException(subject + "archive of " + date + " that matches its manifest");
             }
         }
         return archives.values();

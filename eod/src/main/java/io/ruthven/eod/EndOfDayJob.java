@@ -57,7 +57,7 @@ public final class EndOfDayJob {
             DateCloser closer = new DateCloser(context, lock.getDirectory(), guard);
             extract.checkCluster(context, request);
             boolean isIdle = guard.waitUntilIdle().isPresent();
-            CutInfo pinnedCut = pinCut(guard);
+            CutInfo pinnedCut = pinCut(guard, selectMarksVersion(extract));
             EndOfDay endOfDay = getEndOfDay(pinnedCut);
             Manifest manifest;
             try (Cut cut = extract.findIntactCut(pinnedCut).orElseGet(() -> downloadCut(pinnedCut))) {
@@ -104,23 +104,28 @@ public final class EndOfDayJob {
         }
     }
 
-    private Result submitPin(boolean confirmed) {
+    private Result submitPin(String marksVersion, boolean confirmed) {
         RandomGenerator random = context.client().getPlatform().getRandom();
         return context.submitCommand(new PinEndOfDay(
                 tradeDate,
                 "eod-" + new UUID(random.nextLong(), random.nextLong()),
-                selectMarksVersion(),
+                marksVersion,
                 CreateCut.FORMAT_VERSION,
                 request.hasOption(Option.RESTATE),
                 confirmed));
     }
 
-    private CutInfo pinCut(ClosingGuard guard) {
-        Result firstResult = submitPin(request.hasOption(Option.CONFIRM));
+    private CutInfo pinCut(ClosingGuard guard, String marksVersion) {
+        Result firstResult = submitPin(marksVersion, request.hasOption(Option.CONFIRM));
         // The cluster checks this last, so the confirmation overrides no other check.
         Result result = firstResult.reason() == Reason.CLOSES_SEVERAL_DATES && guard.followsPreviousEndOfDay()
-                ? submitPin(true)
+                ? submitPin(marksVersion, true)
                 : firstResult;
+        if (result.reason() == Reason.UNKNOWN_MARKS_VERSION && !marksVersion.equals(request.marksVersion())) {
+            throw new EndOfDayException(
+                    "the earlier extract of " + tradeDate + " has the marks version '" + marksVersion
+                            + "', which this cluster lacks; load it, or name the closing marks with --marks-version");
+        }
         requireSuccess(result, "pin the cut of " + tradeDate);
         CutInfo pinnedCut = context.findCut(result.position())
                 .orElseThrow(() -> new EndOfDayException("the pinned cut " + result.position() + " was released"));
@@ -147,15 +152,23 @@ public final class EndOfDayJob {
     }
 
     /** The latest marks may be those of a later day, so a restatement never takes them by default. */
-    private String selectMarksVersion() {
-        if (!request.hasOption(Option.RESTATE) || !request.marksVersion().isEmpty()) {
+    private String selectMarksVersion(Extract extract) {
+        if (!request.marksVersion().isEmpty()) {
             return request.marksVersion();
         }
+        Optional<String> foreignVersion = extract.findForeignMarksVersion();
+        if (!request.hasOption(Option.RESTATE) && foreignVersion.isEmpty()) {
+            return "";
+        }
         LedgerSummary summary = context.readSummary();
-        Optional<String> earlierVersion = summary.endOfDayCuts().stream()
+        Optional<String> pinnedVersion = summary.endOfDayCuts().stream()
                 .filter(cut -> getEndOfDay(cut).tradeDate().equals(tradeDate))
                 .map(CutInfo::marksVersion)
                 .findAny();
+        if (!request.hasOption(Option.RESTATE) && pinnedVersion.isPresent()) {
+            return "";
+        }
+        Optional<String> earlierVersion = foreignVersion.or(() -> pinnedVersion);
         if (earlierVersion.filter(String::isEmpty).isPresent()
                 && !summary.marksVersions().isEmpty()) {
             throw new EndOfDayException("the earlier revision of " + tradeDate

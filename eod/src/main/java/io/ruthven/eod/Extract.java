@@ -25,6 +25,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +58,9 @@ public final class Extract {
     private final Path manifestFile;
     private final Path incompleteManifestFile;
     private final @Nullable Manifest existing;
+
+    /** Whether {@link #checkCluster} has found that another cluster wrote the existing extract. */
+    private boolean isForeign;
 
     /** Checks that the locked {@code directory} holds no other date, so that a wrong path fails before anything is pinned. */
     Extract(Path directory, LocalDate tradeDate) throws IOException {
@@ -113,7 +119,10 @@ public final class Extract {
             return;
         }
         LedgerSummary summary = context.readSummary();
-        if (belongsToCluster(existing, context)) {
+        // A restore may keep the cut and undo the closing.
+        isForeign = !belongsToCluster(existing, context)
+                || existing.getClosedDates().stream().anyMatch(date -> !date.isBefore(summary.firstOpenDate()));
+        if (!isForeign) {
             return;
         }
         Map<LocalDate, Long> expectedCounts = existing.getOpenDateFillCounts();
@@ -146,6 +155,11 @@ public final class Extract {
         });
     }
 
+    /** Returns the marks version, which may be empty, of another cluster's extract. Requires {@link #checkCluster}. */
+    Optional<String> findForeignMarksVersion() {
+        return Optional.ofNullable(isForeign ? existing : null).map(Manifest::getMarksVersion);
+    }
+
     /** Returns whether a replaced extract of another cluster left a date open, whose archive is then in a later date's directory. */
     boolean hasForeignDeferredDate() throws IOException {
         try (DirectoryStream<Path> subdirectories = Files.newDirectoryStream(directory, "cluster-*")) {
@@ -176,9 +190,10 @@ public final class Extract {
 
     /** Writes the missing files that depend on the cut alone, and returns a manifest that lists them. */
     Manifest writeCut(JobContext context, Cut cut, EndOfDay endOfDay) throws IOException {
-        Manifest manifest = existing != null && existing.getChecksum().equals(cut.getChecksum())
-                ? existing
-                : startRevision(context, cut, endOfDay);
+        Manifest manifest =
+                existing != null && !isForeign && existing.getChecksum().equals(cut.getChecksum())
+                        ? existing
+                        : startRevision(context, cut, endOfDay);
         writeExports(manifest, CUT_STEM, cut);
         SplitHistory splits = SplitSidecar.fetchSplits(context.client(), context.awaiter(), cut);
         if (splits.isKnown()) {
@@ -228,16 +243,18 @@ public final class Extract {
     }
 
     private Manifest startRevision(JobContext context, Cut cut, EndOfDay endOfDay) throws IOException {
+        SortedSet<LocalDate> closedDates = listRevisionArchives(context);
         if (existing == null) {
             requireNoForeignFiles(cut);
-        } else if (!belongsToCluster(existing, context)) {
+        } else if (isForeign) {
             String name = "cluster-" + existing.getClusterId();
             context.onWarning().accept("moving the extract of another cluster to " + directory.resolve(name));
-            moveToSubdirectory(existing, name, listClusterFileNames());
+            moveToSubdirectory(existing, name, listClusterFileNames(closedDates));
         } else if (existing.getRevision() < endOfDay.revision()) {
             // The new manifest takes the archives' checksums from the files.
             for (LocalDate date : existing.getClosedDates()) {
                 existing.requireIntactArchive(FillArchive.resolveFile(directory, date));
+                closedDates.add(date);
             }
             moveToSubdirectory(existing, "revision-" + existing.getRevision(), REVISION_FILE_NAMES);
         } else {
@@ -245,8 +262,34 @@ public final class Extract {
                     + ", but the cluster's revision " + endOfDay.revision() + " is " + cut.getChecksum());
         }
         Manifest manifest = Manifest.describeCut(cut, endOfDay);
+        for (LocalDate date : closedDates) {
+            manifest.addFile(FillArchive.resolveFile(directory, date));
+        }
+        manifest.setArchivedDates(List.copyOf(closedDates), List.of());
         manifest.writeFile(incompleteManifestFile);
         return manifest;
+    }
+
+    /** Returns the closed dates whose intact archive an earlier revision of this cluster lists as complete. */
+    private SortedSet<LocalDate> listRevisionArchives(JobContext context) throws IOException {
+        SortedSet<LocalDate> dates = new TreeSet<>();
+        try (DirectoryStream<Path> revisions = Files.newDirectoryStream(directory, "revision-*")) {
+            for (Path revision : revisions) {
+                if (!existsIn(revision)) {
+                    continue;
+                }
+                Manifest manifest = Manifest.readFile(revision.resolve(MANIFEST_NAME));
+                for (LocalDate date : manifest.getClosedDates()) {
+                    if (!dates.contains(date)
+                            && date.isBefore(context.readSummary().firstOpenDate())
+                            && belongsToCluster(manifest, context)
+                            && manifest.matchesFile(FillArchive.resolveFile(directory, date))) {
+                        dates.add(date);
+                    }
+                }
+            }
+        }
+        return dates;
     }
 
     /** Without a manifest, only the cut file can show that existing files belong to {@code cut}. */
@@ -262,12 +305,14 @@ public final class Extract {
         }
     }
 
-    /** Archives belong to every revision, but to one cluster. */
-    private List<String> listClusterFileNames() throws IOException {
+    /** Archives belong to every revision, but to one cluster, except those of {@code keptDates}. */
+    private List<String> listClusterFileNames(Set<LocalDate> keptDates) throws IOException {
         List<String> names = new ArrayList<>(REVISION_FILE_NAMES);
         try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "{fills-*.csv.gz,revision-*}")) {
             files.forEach(file -> names.add(String.valueOf(file.getFileName())));
         }
+        keptDates.forEach(date -> names.remove(
+                String.valueOf(FillArchive.resolveFile(directory, date).getFileName())));
         return names;
     }
 

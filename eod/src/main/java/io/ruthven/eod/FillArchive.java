@@ -144,17 +144,30 @@ final class FillArchive {
     }
 
     private void requireSameFirstLines(Path replacement) throws IOException {
-        try (InputStream expected = openContents(file);
-                InputStream actual = openContents(replacement)) {
+        try {
+            if (!startsWithLines(replacement, file)) {
+                throw describeConflict("has lines that the cluster's history lacks");
+            }
+        } catch (ZipException | EOFException e) {
+            throw describeConflict("is not a complete gzip file");
+        }
+    }
+
+    static boolean haveSameLines(Path first, Path second) throws IOException {
+        return startsWithLines(first, second) && startsWithLines(second, first);
+    }
+
+    private static boolean startsWithLines(Path archive, Path prefix) throws IOException {
+        try (InputStream expected = openContents(prefix);
+                InputStream actual = openContents(archive)) {
             for (byte[] block = expected.readNBytes(BUFFER_BYTES);
                     block.length > 0;
                     block = expected.readNBytes(BUFFER_BYTES)) {
                 if (!Arrays.equals(block, actual.readNBytes(block.length))) {
-                    throw describeConflict("has lines that the cluster's history lacks");
+                    return false;
                 }
             }
-        } catch (ZipException | EOFException e) {
-            throw describeConflict("is not a complete gzip file");
+            return true;
         }
     }
 

@@ -108,6 +108,10 @@ public final class Manifest {
         return counts;
     }
 
+    String getMarksVersion() {
+        return json.hasNonNull("marks_version") ? json.path("marks_version").asString() : "";
+    }
+
     String getClusterId() {
         return json.path("cluster_id").asString();
     }

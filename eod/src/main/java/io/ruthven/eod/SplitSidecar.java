@@ -54,12 +54,7 @@ public final class SplitSidecar {
                             true,
                             splits.values().stream()
                                     .filter(booked -> booked.position() <= cut.getPosition())
-                                    .map(BookedAction::action)
-                                    .map(split -> new SplitHistory.Entry(
-                                            split.instrumentId(),
-                                            split.id().tradeDate(),
-                                            split.numerator(),
-                                            split.denominator()))
+                                    .map(SplitSidecar::toEntry)
                                     .toList(),
                             unlisted.stream()
                                     .filter(action -> action.position() <= cut.getPosition())
@@ -75,6 +70,14 @@ public final class SplitSidecar {
         }
     }
 
+    /** Returns those of {@code splits} that were booked after {@code cut}. */
+    public static List<SplitHistory.Entry> selectLaterSplits(List<BookedAction<Split>> splits, Cut cut) {
+        return splits.stream()
+                .filter(booked -> booked.position() > cut.getPosition())
+                .map(SplitSidecar::toEntry)
+                .toList();
+    }
+
     public static void saveSplits(RuthvenClient client, Cut cut, Path cutFile) throws IOException {
         saveSplits(fetchSplits(client, Awaiter.BLOCKING, cut), cut, cutFile);
     }
@@ -84,6 +87,12 @@ public final class SplitSidecar {
         if (splits.isKnown()) {
             OutputFile.writeFile(SplitHistory.getSidecarFile(cutFile), output -> splits.writeSidecar(cut, output));
         }
+    }
+
+    private static SplitHistory.Entry toEntry(BookedAction<Split> booked) {
+        Split split = booked.action();
+        return new SplitHistory.Entry(
+                split.instrumentId(), split.id().tradeDate(), split.numerator(), split.denominator());
     }
 
     /** Before state machine version 3, a retirement kept no symbol, and its splits cannot be told from reversed ones. */

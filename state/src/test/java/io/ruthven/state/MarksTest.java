@@ -136,6 +136,22 @@ class MarksTest {
     }
 
     @Test
+    void rowDatesSurviveRestartsAndBases() {
+        Mark[] marks = {createMark(0, "100"), createMark(1, "100"), createMark(2, "100")};
+        MarksVersion.of("last", List.of(marks), List.of())
+                .toDateCommands(Map.of(FIRST_ID, DATE, FIRST_ID + 2, DATE))
+                .forEach(state::requireApplied);
+        state.restartMachine(1);
+        loadMarks("last", "", CLOSE.plusHours(11), marks);
+        loadMarks("tick", "last", null, createMark(3, "7"));
+        state.restartMachine(1);
+        bookSplit(0, 4);
+        bookSplit(1, 4);
+
+        assertThat(takeCut("")).containsExactly(marks[1], marks[2], createMark(3, "7"));
+    }
+
+    @Test
     void marksFromAFastClockSupersedeAMistypedYear() {
         loadMarks("mistyped", "", CLOSE.plusYears(10), createMark(0, "1"));
         loadMarks("current", "", CLOSE.plusHours(12).plusSeconds(5), createMark(0, "2"));

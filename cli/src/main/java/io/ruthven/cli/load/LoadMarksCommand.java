@@ -4,19 +4,24 @@ import io.ruthven.cli.framework.ClientCommand;
 import io.ruthven.cli.framework.CsvFormatOptions;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
+import io.ruthven.cli.framework.UsageException;
 import io.ruthven.cli.query.ClusterReferences;
 import io.ruthven.client.ReferenceDataLoader;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.csv.CsvOptions;
 import io.ruthven.eod.RetiredInstrumentFinder;
 import io.ruthven.protocol.command.Mark;
+import io.ruthven.protocol.command.MarksChunk;
 import io.ruthven.protocol.command.MarksVersion;
+import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import java.nio.file.Path;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -74,10 +79,16 @@ final class LoadMarksCommand extends ClientCommand {
                 exchangeRatesFile == null
                         ? List.of()
                         : MarksFiles.readExchangeRates(exchangeRatesFile, MarksFiles.selectOverrides(options, true)));
-        Result result = ReferenceDataLoader.loadMarks(client, version, baseVersion, asOf)
-                .join();
+        Result result = stageDates(client, version.toDateCommands(dateCheck.getOtherDates()))
+                .orElseGet(() -> ReferenceDataLoader.loadMarks(client, version, baseVersion, asOf)
+                        .join());
         if (result.status() == Status.CONFLICT) {
             printMessage("marks version '" + versionName + "' cannot change; load " + file + " under a new name");
+        }
+        if (result.reason() == Reason.ORIGINAL_DATE_REQUIRED) {
+            throw new UsageException(
+                    file
+                            + " repeats most marks of an earlier end of day, and would replace later ones; pass --as-of with the time at which the marks were observed");
         }
         JsonObject details = new JsonObject()
                 .put("marks_version", versionName)
@@ -88,5 +99,18 @@ final class LoadMarksCommand extends ClientCommand {
             details.put("live_marks_version", names.get(names.size() - 1));
         }
         return printCommandResult(details, result);
+    }
+
+    /** Returns the first failure, if any. A conflict only shows that the version exists, which its load then reports. */
+    private static Optional<Result> stageDates(RuthvenClient client, List<MarksChunk> commands) {
+        if (commands.isEmpty() || client.getHistoryClient().findActiveVersion().orElse(3) < 3) {
+            return Optional.empty();
+        }
+        List<CompletableFuture<Result>> results =
+                commands.stream().map(client::submit).toList();
+        return results.stream()
+                .map(CompletableFuture::join)
+                .filter(result -> !result.isSuccess() && result.status() != Status.CONFLICT)
+                .findFirst();
     }
 }

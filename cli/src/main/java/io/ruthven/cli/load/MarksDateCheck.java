@@ -97,6 +97,13 @@ final class MarksDateCheck {
         }
     }
 
+    /** Returns, by instrument ID, the dates of the rows that do not have the version's date. */
+    Map<Integer, LocalDate> getOtherDates() {
+        return otherDatesByInstrumentId.entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, entry -> entry.getValue().date()));
+    }
+
     /** Call it after the last row. {@code splits} supplies the booked splits. */
     void checkMarks(List<Mark> marks, Supplier<List<BookedAction<Split>>> splits) {
         LocalDate localDate = asOf == null ? now.toLocalDate() : versionDate;

@@ -8,6 +8,7 @@ import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.UsageException;
 import io.ruthven.client.Awaiter;
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.file.OutputFile;
 import io.ruthven.eod.Extract;
 import io.ruthven.eod.RetiredInstrumentFinder;
@@ -27,6 +28,8 @@ import io.ruthven.risk.scenario.SplitHistory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +42,9 @@ import picocli.CommandLine.Option;
         name = "var",
         description = {"Report on one cut file, by historical simulation.", ReportJson.MODEL_NOTE})
 final class VarCommand extends BaseCommand {
+    /** Short, because a report does not need the cluster. */
+    private static final Duration LATER_SPLITS_TIMEOUT = Duration.ofSeconds(5);
+
     @Option(names = "--cut", required = true, paramLabel = "FILE", description = "The cut.")
     private Path cutFile;
 
@@ -78,7 +84,7 @@ final class VarCommand extends BaseCommand {
         MarketDataFiles marketDataFiles = riskOptions.toMarketDataFiles();
         Cut cut = CutFile.readCut(cutFile);
         SplitHistory splits = splitsFile == null
-                ? findSplits(cut)
+                ? findSplits(cut).withBookedAfterCut(fetchLaterSplits(cut))
                 : SplitHistory.readFile(splitsFile, marketDataFiles.options(), cut)
                         .withLaterPricesCovered();
         MarketData marketData = new MarketData(marketDataFiles, CutDates.of(cut).findLastPriceDate());
@@ -143,6 +149,26 @@ final class VarCommand extends BaseCommand {
             }
         }
         return SplitHistory.UNKNOWN;
+    }
+
+    private List<SplitHistory.Entry> fetchLaterSplits(Cut cut) {
+        if (!clientOptions.hasConfigFile()) {
+            return List.of();
+        }
+        try {
+            ClusterConfig config = clientOptions.loadConfig();
+            try (RuthvenClient client = RuthvenClient.connect(
+                    config, clientOptions.createSettings(config).withTimeout(LATER_SPLITS_TIMEOUT))) {
+                return isCutOfCluster(cut, client)
+                        ? SplitSidecar.selectLaterSplits(
+                                client.listSplits().join().value(), cut)
+                        : List.of();
+            }
+        } catch (RuntimeException e) {
+            printMessage("ruthven: cannot check the prices against the splits that were booked after the cut: "
+                    + ErrorReporter.describeFailure(e));
+            return List.of();
+        }
     }
 
     private static boolean isCutOfCluster(Cut cut, RuthvenClient client) {

@@ -8,10 +8,12 @@ import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.cli.testing.ClusterFixture;
 import io.ruthven.cli.testing.CommandResult;
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.PinEndOfDay;
+import io.ruthven.protocol.wire.Query;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -19,6 +21,9 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -26,6 +31,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Values 100 shares, bought at 100 on March 2, around splits, opening positions and ends of day. */
@@ -89,6 +96,51 @@ class ValuationTest {
     }
 
     @Test
+    void undatedCorrectionOfAWholeCloseReplacesNoLaterMarks() {
+        loadCsv("instruments", "instrument_id,symbol,multiplier\n" + formatRows("ID,SID,1\n"));
+        String close = "instrument_id,mark\n" + formatRows("ID,ID\n");
+        loadCsv("marks", close + "1,100\n", "--marks-version=close");
+        runEndOfDay("2026-03-02").assertExitStatus(0);
+        loadCsv("marks", close + "1,102\n", "--marks-version=prompt-correction");
+        loadCsv("marks", "instrument_id,mark\n1,90\n" + formatRows("ID,ID.5\n"), "--marks-version=intraday");
+
+        CommandResult result = cluster.loadCsv("marks", close + "1,101\n", "--marks-version=corrected")
+                .assertExitStatus(2);
+        assertThat(result.out() + result.err()).contains("--as-of");
+        assertThat(getFirmFigure("profit")).isEqualTo("-1000");
+        loadCsv("marks", close + "1,101\n", "--marks-version=corrected", "--as-of=2026-03-02T21:00:00Z");
+        assertThat(getFirmFigure("profit")).isEqualTo("-1000");
+    }
+
+    @Test
+    void extractOfAnotherClusterKeepsItsMarksVersion() throws IOException {
+        endFirstDate();
+        stopCluster();
+        startCluster();
+        loadCsv("marks", "instrument_id,mark\n1,150\n", "--marks-version=later");
+
+        assertThat(runEndOfDay("2026-03-02", "--restate").assertExitStatus(1).err())
+                .contains("'close'", "--marks-version");
+        endFirstDate();
+        assertThat(directory.resolve("eod/manifest.json")).content().contains("\"marks_version\":\"close\"");
+    }
+
+    @Test
+    void releasedClientIsToldNotToInvertARoundedMark() {
+        try (RuthvenClient client = RuthvenClient.connect(cluster.getCluster().getConfigFile())) {
+            LongSupplier answer = () -> new ByteReader(
+                            client.query(Query.Table.ACTIVATION_POSITION).join().value())
+                    .readVarLong();
+            loadSplit("2026-03-03", 2);
+            assertThat(answer.getAsLong())
+                    .isLessThan(client.listSplits().join().value().get(0).position());
+            loadSplit("2026-03-04", 3);
+            assertThat(answer.getAsLong())
+                    .isEqualTo(client.listSplits().join().value().get(1).position());
+        }
+    }
+
+    @Test
     @Tag("known-issue")
     void oldCloseWithoutAnyDateReplacesNoLaterMarks() {
         endFirstDate();
@@ -102,8 +154,7 @@ class ValuationTest {
     }
 
     @Test
-    @Tag("known-issue")
-    void splitConvertsAnOlderRowOfMarksThatWereLoadedBeforeIt() {
+    void splitBetweenARowsDateAndItsVersionsDateRemovesTheMark() {
         loadCsv(
                 "marks",
                 "instrument_id,mark,date\n1,100,2026-03-02\n",
@@ -111,10 +162,16 @@ class ValuationTest {
                 "--as-of=2026-03-03T10:00:00Z");
         loadSplit("2026-03-03", 4);
 
-        String profit = getFirmFigure("profit");
-        assertThatThrownBy(() -> assertThat(profit).isEqualTo("0"))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("\"30000\"");
+        assertThat(getFirmFigure("profit")).isEqualTo("null");
+        assertThat(runReport().get("missing").toString()).contains("ACME", "mark");
+
+        loadCsv(
+                "marks",
+                "instrument_id,mark,date\n1,25,2026-03-03\n",
+                "--marks-version=next",
+                "--as-of=2026-03-04T10:00:00Z");
+        loadSplit("2026-03-05", 5);
+        assertThat(getFirmFigure("profit")).isEqualTo("0");
     }
 
     @Test
@@ -231,6 +288,27 @@ class ValuationTest {
                 "date,instrument_id,mark\n2026-03-02,1,101\n",
                 "--marks-version=old",
                 "--as-of=2026-03-02T21:00:00Z");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"relative", "absolute"})
+    void smallSplitThatIsBookedAfterTheCutIsNoPriceMove(String priceChange) throws IOException {
+        loadFill("2026-03-03", "night");
+        loadCsv("marks", "instrument_id,mark\n1,100\n", "--marks-version=close", "--as-of=2026-03-02T21:00:00Z");
+        Files.writeString(
+                directory.resolve("prices.csv"),
+                "date,ACME\n2026-02-26,80\n2026-02-27,80\n"
+                        + (priceChange.equals("relative")
+                                ? "2026-03-02,100\n2026-03-03,95.24\n"
+                                : "2026-03-02,95.24\n"));
+        String model = "--model=" + cluster.writeCsv("model", "symbol,price_change\nACME," + priceChange + "\n");
+        assertThat(getFirmFigure("profit", model)).isEqualTo("0");
+
+        loadCsv(
+                "splits",
+                "trade_date,booking_id,instrument_id,numerator,denominator,reason\n2026-03-03,S,1,21,20,dividend\n");
+
+        assertThat(runReport(model).toString()).contains("\"incomplete\"", "--splits");
     }
 
     @Test
@@ -364,6 +442,13 @@ class ValuationTest {
                 "--exchange-rates=" + cluster.writeCsv("rates", "from,to,fx\nEUR,USD,1.1\n"));
     }
 
+    /** Formats one row for each of the instruments 2 to 11. */
+    private static String formatRows(String format) {
+        return IntStream.rangeClosed(2, 11)
+                .mapToObj(id -> format.replace("ID", Integer.toString(id)))
+                .collect(Collectors.joining());
+    }
+
     private void endFirstDate() {
         loadCsv("marks", "instrument_id,mark\n1,100\n", "--marks-version=close", "--as-of=2026-03-02T21:00:00Z");
         runEndOfDay("2026-03-02").assertExitStatus(0);
@@ -376,7 +461,7 @@ class ValuationTest {
     /** Reports on a new cut. */
     private String getFirmFigure(String name, String... options) {
         cluster.runJson("cut", "create", "--output", directory.resolve("book.cut"));
-        return runReport(options).get("firm").get(name).toString().replace("\"", "");
+        return String.valueOf(runReport(options).get("firm").get(name)).replace("\"", "");
     }
 
     private JsonNode runReport(String... options) {

@@ -106,11 +106,11 @@ public final class HistoryClient {
         return awaiter.await(client.getStatus()).findStateMachineVersion();
     }
 
-    /** Returns the position at which the active version took effect. Requires a version above 1. */
+    /** Returns the position at which state machine version 1 ended. Requires a version above 1. */
     public long getActivationPosition() {
-        return new ByteReader(awaiter.await(client.query(Query.Table.ACTIVATION_POSITION))
-                        .value())
-                .readVarLong();
+        Query query =
+                findActiveVersion().orElse(0) >= 3 ? Query.Table.VERSION_2_POSITION : Query.Table.ACTIVATION_POSITION;
+        return new ByteReader(awaiter.await(client.query(query)).value()).readVarLong();
     }
 
     /** Starts a live book without a listener from {@code cut}, which the caller may then close. */

@@ -4,13 +4,16 @@ import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.Sha256;
+import java.math.BigDecimal;
 import java.security.MessageDigest;
+import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +90,23 @@ public record MarksVersion(String name, String checksum, List<Chunk> chunks, Lis
         return chunks.stream().flatMap(chunk -> chunk.decodeMarks().stream()).toList();
     }
 
+    /** Returns the checksum field of the chunks of {@link #toDateCommands}. */
+    public static String getDatesChecksum(String checksum) {
+        return "dates:" + checksum;
+    }
+
+    /**
+     * Returns the commands that state the dates of the marks whose date is not the version's. They must apply before its commit,
+     * under state machine version 3. Each is a chunk with epoch days for prices, which released readers of the history decode.
+     */
+    public List<MarksChunk> toDateCommands(Map<Integer, LocalDate> datesByInstrumentId) {
+        List<Mark> epochDays = datesByInstrumentId.entrySet().stream()
+                .map(entry -> new Mark(
+                        entry.getKey(), BigDecimal.valueOf(entry.getValue().toEpochDay())))
+                .toList();
+        return of(name, epochDays, List.of()).createChunkCommands(getDatesChecksum(checksum));
+    }
+
     /** Returns the commands that load this version. The last one must apply after all the others. */
     public List<Command> toCommands() {
         return toCommands("", null);
@@ -94,12 +114,17 @@ public record MarksVersion(String name, String checksum, List<Chunk> chunks, Lis
 
     /** Like {@link #toCommands()}, with the options of {@link CommitDatedMarks}. */
     public List<Command> toCommands(String baseVersion, @Nullable OffsetDateTime asOf) {
-        List<Command> commands = new ArrayList<>();
-        for (Chunk chunk : chunks) {
-            commands.add(new MarksChunk(name, checksum, commands.size(), chunk.decodeMarks()));
-        }
+        List<Command> commands = new ArrayList<>(createChunkCommands(checksum));
         CommitMarks commit = new CommitMarks(name, checksum, getMarkCount(), exchangeRates);
         commands.add(baseVersion.isEmpty() && asOf == null ? commit : new CommitDatedMarks(commit, baseVersion, asOf));
+        return commands;
+    }
+
+    private List<MarksChunk> createChunkCommands(String uploadChecksum) {
+        List<MarksChunk> commands = new ArrayList<>();
+        for (Chunk chunk : chunks) {
+            commands.add(new MarksChunk(name, uploadChecksum, commands.size(), chunk.decodeMarks()));
+        }
         return commands;
     }
 

@@ -41,13 +41,16 @@ public sealed interface Query {
         SPLITS,
         EXPIRIES,
         RETIRED_INSTRUMENTS,
-        /** The position at which the active state machine version took effect. */
+        /** For release 0.2.0, which takes later-dated splits out of a cut's marks only if they follow this position: the
+         * later of {@link #VERSION_2_POSITION} and the last split whose marks version 3 may round. */
         ACTIVATION_POSITION,
         /** A position at which the instruments and accounts were as they are now. It changes when they do. */
         REFERENCE_POSITION,
         /** The splits and expiries of state machine version 1 that {@link #SPLITS} and {@link #EXPIRIES} lack. */
         UNLISTED_ACTIONS,
-        REMOVED_SPLITS;
+        REMOVED_SPLITS,
+        /** The position at which state machine version 1 ended. Requires version 3. */
+        VERSION_2_POSITION;
 
         private static final int TYPE = 2;
 

@@ -36,6 +36,19 @@ final class PriceSteps {
         return Arrays.stream(computeDifferences()).map(Math::abs).max().orElse(0);
     }
 
+    /** Returns the largest absolute return before the last scenario. */
+    double computeMaxEarlierReturn() {
+        return IntStream.range(0, ends.length - 1)
+                .mapToDouble(s -> Math.abs(ends[s] / starts[s] - 1))
+                .max()
+                .orElse(0);
+    }
+
+    /** Returns whether a scenario crosses the ex-date, and is not evidently adjusted for {@code split}. */
+    boolean mayContainSplit(SplitHistory.Entry split) {
+        return findStep(split) >= 0 && !inferAdjusted(split, List.of(split)).orElse(false);
+    }
+
     /** Returns the distance of {@code price} from the nearer of the last scenario's two prices. */
     double computeDistanceToLastStep(double price) {
         return Math.min(Math.abs(price - starts[ends.length - 1]), Math.abs(price - ends[ends.length - 1]));

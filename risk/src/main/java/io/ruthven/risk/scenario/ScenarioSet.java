@@ -6,7 +6,9 @@ import io.ruthven.risk.scenario.InstrumentScenarios.Series;
 import io.ruthven.risk.scenario.MarketData.SeriesKey;
 import java.math.BigDecimal;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,10 +28,14 @@ public final class ScenarioSet {
     /** The relative difference between two vendors' closes, which is below that of a stock dividend. */
     private static final double CLOSE_TOLERANCE = 0.002;
 
+    /** The relative price change of the smallest usual stock dividend. */
+    private static final double MIN_SPLIT_JUMP = 0.01;
+
     private final MarketData marketData;
     private final ColumnResolver resolver;
     private final CutDates cutDates;
     private final boolean areLaterSplitsKnown;
+    private final Map<Integer, List<SplitHistory.Entry>> laterSplitsByColumn = new HashMap<>();
     private final ScenarioDates dates;
     private final Map<SeriesKey, Series> seriesCache;
 
@@ -52,6 +59,11 @@ public final class ScenarioSet {
         this.cutDates = cutDates;
         areLaterSplitsKnown = splits.coversLaterPrices();
         resolver = new ColumnResolver(marketData, instruments, splits, retired);
+        Map<Integer, List<SplitHistory.Entry>> laterSplits =
+                splits.bookedAfterCut().stream().collect(Collectors.groupingBy(SplitHistory.Entry::instrumentId));
+        for (Instrument instrument : instruments) {
+            attributeLaterSplits(instrument, laterSplits.getOrDefault(instrument.id(), List.of()));
+        }
         List<Holding> holdings = IntStream.range(0, instruments.size())
                 .parallel()
                 .filter(isHeldByIndex)
@@ -89,16 +101,18 @@ public final class ScenarioSet {
                     "mark " + mark.toPlainString() + " is negative and needs price_change absolute in --model");
         }
         Series series = seriesCache.computeIfAbsent(key, this::computeSeries);
-        if (key.method() == Method.ABSOLUTE && !Objects.equals(key.model().splitAdjusted(), false)) {
-            requireCutUnits(key, mark);
-        }
+
         if (key.method() == Method.ABSOLUTE && Objects.equals(key.model().splitAdjusted(), true)) {
             requireAdjustedForNewSplits(key, mark);
+        }
+        if (key.method() == Method.ABSOLUTE && !Objects.equals(key.model().splitAdjusted(), false)) {
+            requireCutUnits(key, mark, instrument.multiplier().compareTo(BigDecimal.ONE) == 0);
         }
         if (key.method() != Method.SUPPLIED
                 && !areLaterSplitsKnown
                 && !Objects.equals(key.model().splitAdjusted(), true)) {
             requireNoJumpAfterMark(new Holding(key, mark.doubleValue()));
+            requireNoLaterSplitInScenarios(key);
         }
         BigDecimal factor = switch (key.method()) {
             case RELATIVE -> instrument.multiplier().multiply(mark);
@@ -124,6 +138,19 @@ public final class ScenarioSet {
             return null;
         }
         return new Series(ExchangeRateHistory.computeReturns(marketData.prices, dates, from, to));
+    }
+
+    /** A column that is named after another instrument has only that one's splits. */
+    private void attributeLaterSplits(Instrument instrument, List<SplitHistory.Entry> splits) {
+        if (!splits.isEmpty()) {
+            findPriceSeries(instrument)
+                    .filter(key -> key.model().proxy().equalsIgnoreCase(instrument.symbol())
+                            || key.model().proxy().isEmpty()
+                            || !resolver.isSymbol(key.model().proxy()))
+                    .ifPresent(key -> laterSplitsByColumn
+                            .computeIfAbsent(key.columnIndex(), column -> new ArrayList<>())
+                            .addAll(splits));
+        }
     }
 
     /** If there is none, {@link #getScenarios} states the cause. */
@@ -163,10 +190,29 @@ public final class ScenarioSet {
     private void requireNoJumpAfterMark(Holding holding) {
         if (!dates.getLastDate().isBefore(cutDates.utcDate())
                 && isComparable(holding, dates)
-                && computeMarkDistance(holding, dates.getLastDate()) >= MAX_RELATED_MARK_DISTANCE) {
+                && precedesJump(holding)) {
             throw marketData.prices.createError(
                     "the mark precedes the price of " + dates.getLastDate()
                             + ", which may follow a split that the cut lacks; load a current mark, list all splits in --splits, or state split_adjusted yes in --model");
+        }
+    }
+
+    /** A small jump counts only if it starts at the mark and exceeds every other daily change. */
+    private boolean precedesJump(Holding holding) {
+        double distance = computeMarkDistance(holding, dates.getLastDate());
+        return distance >= MAX_RELATED_MARK_DISTANCE
+                || (distance >= MIN_SPLIT_JUMP
+                        && computeMarkDistance(holding, dates.getPreviousDate()) <= CLOSE_TOLERANCE
+                        && distance > readSteps(holding.key()).computeMaxEarlierReturn());
+    }
+
+    private void requireNoLaterSplitInScenarios(SeriesKey key) {
+        for (SplitHistory.Entry split : laterSplitsByColumn.getOrDefault(key.columnIndex(), List.of())) {
+            if (readSteps(key).mayContainSplit(split)) {
+                throw marketData.prices.createError(
+                        "the prices may follow " + split.describeSplit()
+                                + ", which was booked after the cut; list it in --splits with cut_status later, or state split_adjusted yes in --model");
+            }
         }
     }
 
@@ -177,20 +223,24 @@ public final class ScenarioSet {
     /**
      * A price file that is newer than the cut may be adjusted for a split that the cut lacks, which scales its differences.
      * Only the mark can exclude that: it must be one of the last two closes or, if the file ends on the cut's date, within a daily move of them.
-     * A list of splits that is stated to be complete is doubted only for a large difference.
+     * A list of splits that is stated to be complete is doubted only for a large difference, and so is a file that ends earlier
+     * if {@code isShare} and no later split is listed: a derivative's mark can be that far from its last close.
      */
-    private void requireCutUnits(SeriesKey key, BigDecimal mark) {
-        boolean needsClose = !areLaterSplitsKnown && marketData.prices.hasRowAfter(cutDates.findCurrentDate());
+    private void requireCutUnits(SeriesKey key, BigDecimal mark, boolean isShare) {
+        boolean needsClose = laterSplitsByColumn.containsKey(key.columnIndex())
+                || (!areLaterSplitsKnown && marketData.prices.hasRowAfter(cutDates.findCurrentDate()));
         LocalDate lastTradeDate =
                 Objects.requireNonNullElse(cutDates.openDates().floor(cutDates.utcDate()), cutDates.utcDate());
-        if (!needsClose
-                && !(key.model().proxy().isEmpty() && marketData.prices.hasRowAfter(lastTradeDate.minusDays(1)))) {
+        boolean endsEarlier = !needsClose && !marketData.prices.hasRowAfter(lastTradeDate.minusDays(1));
+        if ((!needsClose && !key.model().proxy().isEmpty())
+                || (endsEarlier && (!isShare || mark.signum() <= 0 || computeLaterRatio(key) != 1))) {
             return;
         }
         PriceSteps steps = readSteps(key);
         double convertedMark = mark.doubleValue() / computeLaterRatio(key);
         if (steps.computeDistanceToLastStep(convertedMark)
-                > (areLaterSplitsKnown ? MAX_RELATED_MARK_DISTANCE : CLOSE_TOLERANCE) * Math.abs(convertedMark)
+                > (areLaterSplitsKnown || endsEarlier ? MAX_RELATED_MARK_DISTANCE : CLOSE_TOLERANCE)
+                                * Math.abs(convertedMark)
                         + (needsClose ? 0 : steps.computeMaxDifference())) {
             throw marketData.prices.createError(
                     "the price of " + dates.getLastDate() + " differs from the mark " + mark.toPlainString()

@@ -35,13 +35,15 @@ import java.util.stream.Collectors;
  * @param unlistedIds the instruments that may have a split of state machine version 1 that {@code entries} lacks
  * @param retiredSymbols by ID, the instruments of {@code entries} that are retired; a symbol that is not known is empty
  * @param coversLaterPrices whether {@code entries} also has every split between the cut and the last row of the prices
+ * @param bookedAfterCut splits that the cut lacks. They convert nothing, since a price file may precede them, but put it in doubt
  */
 public record SplitHistory(
         boolean isKnown,
         List<Entry> entries,
         Set<Integer> unlistedIds,
         Map<Integer, String> retiredSymbols,
-        boolean coversLaterPrices) {
+        boolean coversLaterPrices,
+        List<Entry> bookedAfterCut) {
     public static final SplitHistory UNKNOWN = new SplitHistory(false, List.of());
     public static final SplitHistory EMPTY = new SplitHistory(true, List.of());
 
@@ -77,12 +79,16 @@ public record SplitHistory(
 
     public SplitHistory(
             boolean isKnown, List<Entry> entries, Set<Integer> unlistedIds, Map<Integer, String> retiredSymbols) {
-        this(isKnown, entries, unlistedIds, retiredSymbols, false);
+        this(isKnown, entries, unlistedIds, retiredSymbols, false, List.of());
     }
 
     /** Returns this history with the statement that it lacks no split after the cut. */
     public SplitHistory withLaterPricesCovered() {
-        return new SplitHistory(isKnown, entries, unlistedIds, retiredSymbols, true);
+        return new SplitHistory(isKnown, entries, unlistedIds, retiredSymbols, true, bookedAfterCut);
+    }
+
+    public SplitHistory withBookedAfterCut(List<Entry> splits) {
+        return new SplitHistory(isKnown, entries, unlistedIds, retiredSymbols, coversLaterPrices, splits);
     }
 
     /** Returns this history for the positions of {@code tradeDate}, which no later split has changed. */
@@ -99,7 +105,8 @@ public record SplitHistory(
                         .toList(),
                 unlistedIds,
                 retiredSymbols,
-                coversLaterPrices);
+                coversLaterPrices,
+                bookedAfterCut);
     }
 
     /** Returns this history for {@code cut}. A cut with a split has a booking of its ex-date or later, or no open date. */

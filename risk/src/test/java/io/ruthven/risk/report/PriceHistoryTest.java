@@ -121,14 +121,37 @@ class PriceHistoryTest {
     }
 
     @Test
-    @Tag("known-issue")
     void historyThatEndsBeforeTheCutKeepsTheCutsUnits() throws IOException {
+        String prices = "date,A\n2024-01-02,51\n2024-01-03,50\n2024-01-04,50\n";
+        String model = "symbol,price_change,split_adjusted\nA,absolute,";
+
+        assertIncomplete(prices, model, "a split after the cut");
+        assertScenarios(prices, model + "no", -1, 0);
+        assertScenarios(prices.replace(",5", ",9"), model, -1, 0);
+    }
+
+    @Test
+    void largeIntradayMoveOfAFutureKeepsItsFigures() throws IOException {
+        book.addRow(1, book.addInstrument("OIL", "USD", "1000", 0, "2"), "1", "0");
+
+        assertScenarios(
+                "date,A,OIL\n2024-01-02,1,19\n2024-01-03,1,18\n2024-01-04,1,18\n",
+                "symbol,price_change\nOIL,absolute\n",
+                -1000,
+                0);
+    }
+
+    @Test
+    @Tag("known-issue")
+    void smallSplitThatNoInputListsKeepsTheCutsUnits() throws IOException {
+        // Adjusted for a 10-for-9 split.
         RiskReport report = computeReport(
-                "date,A\n2024-01-02,51\n2024-01-03,50\n2024-01-04,50\n", "symbol,price_change\nA,absolute\n");
+                "date,A\n2024-01-02,99\n2024-01-03,90\n2024-01-04,90\n", "symbol,price_change\nA,absolute\n");
         double profit = report.firm().scenarioProfits()[0];
-        assertThatThrownBy(() -> assertThat(profit).isEqualTo(-2))
+
+        assertThatThrownBy(() -> assertThat(profit).isEqualTo(-10))
                 .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("-1.0");
+                .hasMessageContaining("-9.0");
     }
 
     @Test
@@ -170,18 +193,13 @@ class PriceHistoryTest {
     }
 
     @Test
-    @Tag("known-issue")
     void smallSplitAfterOneMarkIsNoReturnAlthoughTheOtherMarksAreCurrent() throws IOException {
         book.addRow(book.addAccount("futures"), book.addStock("B", "10"), "1", "0");
-        double valueAtRisk = computeReport(
-                        "date,A,B\n2024-01-02,100,7\n2024-01-03,100,7\n2024-01-04,100,7\n2024-01-05,87.5,10\n", null)
-                .desks()
-                .get(0)
-                .figures()
-                .valueAtRisk();
-        assertThatThrownBy(() -> assertThat(valueAtRisk).isZero())
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("12.5");
+
+        assertIncomplete(
+                "date,A,B\n2024-01-02,100,7\n2024-01-03,100,7\n2024-01-04,100,7\n2024-01-05,87.5,10\n",
+                "may follow a split");
+        assertScenarios("date,A,B\n2024-01-03,125,5\n2024-01-04,100,5\n2024-01-05,98,10\n", null, -20, 8);
     }
 
     @Test

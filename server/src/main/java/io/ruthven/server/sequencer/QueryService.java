@@ -223,8 +223,12 @@ final class QueryService {
             }
             case RETIRED_INSTRUMENTS ->
                 createListSender(state.getReferenceData().getRetiredIds(), IdBlock::encode);
-            case ACTIVATION_POSITION -> {
-                long position = state.getActivationPosition();
+            case ACTIVATION_POSITION, VERSION_2_POSITION -> {
+                long position = Math.max(
+                        state.getActivationPosition(),
+                        table == Query.Table.ACTIVATION_POSITION && state.getVersion() >= 3
+                                ? actions.findLastInexactSplitPosition()
+                                : 0);
                 yield createValueSender(writer -> writer.writeVarLong(position));
             }
             case REFERENCE_POSITION -> {

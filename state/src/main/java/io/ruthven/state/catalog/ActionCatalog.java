@@ -5,9 +5,12 @@ import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.CorporateAction;
 import io.ruthven.protocol.command.Expiry;
+import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.command.RetiredSplit;
 import io.ruthven.protocol.command.Split;
+import io.ruthven.protocol.command.UnitRatio;
 import io.ruthven.state.collection.PersistentMap;
+import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -90,6 +93,18 @@ public final class ActionCatalog {
     /** Returns every split, ordered by instrument ID and then position, in time linear in their number. */
     public List<BookedAction<Split>> getAllSplits() {
         return splits.getAllActions();
+    }
+
+    /** Returns the position of the last split, even a removed one, that has no exact quotient for some marks, or 0. */
+    public long findLastInexactSplitPosition() {
+        return Stream.concat(getAllSplits().stream(), getRemovedSplits().stream())
+                .filter(split -> UnitRatio.IDENTITY
+                        .withSplit(split.action())
+                        .convertExactly(new Mark(split.action().instrumentId(), BigDecimal.ONE))
+                        .isEmpty())
+                .mapToLong(BookedAction::position)
+                .max()
+                .orElse(0);
     }
 
     /** Returns every expiry, ordered by instrument ID and then position, in time linear in their number. */

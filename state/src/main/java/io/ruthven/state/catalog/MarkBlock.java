@@ -7,7 +7,9 @@ import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.command.MarksVersion;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.command.UnitRatio;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,17 @@ final class MarkBlock {
         return new MarkBlock(
                 MarksVersion.Chunk.of(entries.stream().map(Entry::mark).toList()),
                 entries.stream().map(Entry::origin).toList());
+    }
+
+    MarkBlock withRowDates(Map<Integer, Long> epochDaysByInstrumentId) {
+        Map<MarkOrigin, MarkOrigin> distinctOrigins = new HashMap<>();
+        List<MarkOrigin> dated = decodeEntries().stream()
+                .map(entry -> entry.origin()
+                        .withRowEpochDay(epochDaysByInstrumentId.getOrDefault(
+                                entry.mark().instrumentId(), entry.origin().rowEpochDay())))
+                .map(origin -> distinctOrigins.computeIfAbsent(origin, key -> key))
+                .toList();
+        return new MarkBlock(chunk, distinctOrigins.size() == 1 ? List.of(dated.get(0)) : dated);
     }
 
     MarksVersion.Chunk getChunk() {

@@ -15,19 +15,27 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epochDay the date of its as-of time or else, from version 3 on, the UTC date of its load; otherwise {@link #ABSENT}
  * @param position the log position of its load if it has no as-of time; otherwise {@link #ABSENT}
+ * @param rowEpochDay the date that its row states; otherwise {@code epochDay}
  */
-record MarkOrigin(long epochDay, long position) {
+record MarkOrigin(long epochDay, long position, long rowEpochDay) {
     private static final long ABSENT = -1;
     private static final int POSITION_TAG = 0;
     private static final int DATE_TAG = 1;
     private static final int DATE_AND_POSITION_TAG = 2;
     private static final int SAME_DATE_AND_POSITION_TAG = 3;
 
+    /** Added to a tag if the row's date follows the other fields. */
+    private static final int ROW_DATE_FLAG = 4;
+
     /** The units of a mark, relative to one split. */
     enum Units {
         OLD,
         NEW,
         UNKNOWN
+    }
+
+    MarkOrigin(long epochDay, long position) {
+        this(epochDay, position, epochDay);
     }
 
     static MarkOrigin ofPosition(long position) {
@@ -44,13 +52,21 @@ record MarkOrigin(long epochDay, long position) {
                 : ofPosition(log.getPosition());
     }
 
+    MarkOrigin withRowEpochDay(long day) {
+        return new MarkOrigin(epochDay, position, day);
+    }
+
     /**
      * A mark that was loaded without a time on or after the ex-date, while no split of that date was booked yet, may be
-     * either the previous close or a price of that day.
+     * either the previous close or a price of that day. A vendor may or may not have adjusted a row whose own date is on
+     * the other side of the ex-date.
      */
     Units findUnits(BookedAction<Split> split, ActionCatalog actions) {
         if (epochDay == ABSENT) {
             return position < split.position() ? Units.OLD : Units.NEW;
+        }
+        if ((rowEpochDay < split.getEpochDay()) != (epochDay < split.getEpochDay())) {
+            return Units.UNKNOWN;
         }
         if (epochDay < split.getEpochDay()) {
             return Units.OLD;
@@ -64,16 +80,20 @@ record MarkOrigin(long epochDay, long position) {
         writer.writeVarLong(origins.size());
         long previousEpochDay = ABSENT;
         for (MarkOrigin origin : origins) {
+            int flag = origin.rowEpochDay == origin.epochDay ? 0 : ROW_DATE_FLAG;
             if (origin.epochDay == ABSENT) {
                 writer.writeByte(POSITION_TAG).writeVarLong(origin.position);
             } else if (origin.position == ABSENT) {
-                writer.writeByte(DATE_TAG).writeVarLong(origin.epochDay);
+                writer.writeByte(DATE_TAG + flag).writeVarLong(origin.epochDay);
             } else if (origin.epochDay == previousEpochDay) {
-                writer.writeByte(SAME_DATE_AND_POSITION_TAG).writeVarLong(origin.position);
+                writer.writeByte(SAME_DATE_AND_POSITION_TAG + flag).writeVarLong(origin.position);
             } else {
-                writer.writeByte(DATE_AND_POSITION_TAG)
+                writer.writeByte(DATE_AND_POSITION_TAG + flag)
                         .writeVarLong(origin.epochDay)
                         .writeVarLong(origin.position);
+            }
+            if (flag != 0) {
+                writer.writeVarLong(origin.rowEpochDay);
             }
             previousEpochDay = origin.epochDay;
         }
@@ -83,11 +103,15 @@ record MarkOrigin(long epochDay, long position) {
         List<MarkOrigin> origins = new ArrayList<>();
         long epochDay = ABSENT;
         for (int count = reader.readVarInt(reader.getRemaining()); count > 0; count--) {
-            int tag = reader.readVarInt(SAME_DATE_AND_POSITION_TAG);
+            int flaggedTag = reader.readVarInt(SAME_DATE_AND_POSITION_TAG + ROW_DATE_FLAG);
+            int tag = flaggedTag % ROW_DATE_FLAG;
             if (tag != SAME_DATE_AND_POSITION_TAG) {
                 epochDay = tag == POSITION_TAG ? ABSENT : reader.readVarLong();
             }
-            origins.add(new MarkOrigin(epochDay, tag == DATE_TAG ? ABSENT : reader.readVarLong()));
+            origins.add(new MarkOrigin(
+                    epochDay,
+                    tag == DATE_TAG ? ABSENT : reader.readVarLong(),
+                    flaggedTag == tag ? epochDay : reader.readVarLong()));
         }
         return origins;
     }

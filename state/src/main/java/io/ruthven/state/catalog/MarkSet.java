@@ -3,10 +3,12 @@ package io.ruthven.state.catalog;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.ExchangeRate;
+import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.command.MarksChunk;
 import io.ruthven.protocol.command.MarksVersion;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,22 @@ final class MarkSet {
                         .map(chunk -> new MarkBlock(chunk, List.of(origin)))
                         .toList(),
                 version.exchangeRates());
+    }
+
+    /** The prices of {@code epochDays} are the dates of their instruments' rows. */
+    MarkSet withRowDates(List<Mark> epochDays) {
+        if (epochDays.isEmpty()) {
+            return this;
+        }
+        Map<Integer, Long> daysByInstrumentId = new HashMap<>();
+        epochDays.forEach(day -> daysByInstrumentId.put(
+                day.instrumentId(), Math.max(0, day.price().longValue())));
+        return new MarkSet(
+                loaded.name(),
+                blocks.stream()
+                        .map(block -> block.withRowDates(daysByInstrumentId))
+                        .toList(),
+                loaded.exchangeRates());
     }
 
     MarksVersion getLoadedMarks() {

@@ -3,6 +3,7 @@ package io.ruthven.state.catalog;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.CommitMarks;
+import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.command.MarksChunk;
 import io.ruthven.protocol.command.MarksVersion;
 import io.ruthven.state.collection.PersistentMap;
@@ -73,9 +74,15 @@ final class MarksUploads {
                 + chunk.marks().size();
     }
 
-    MarksUploads withoutUpload(CommitMarks commit) {
-        return new MarksUploads(
-                uploads.remove(getUpload(commit.version(), commit.checksum()).key()));
+    MarksUploads withoutUpload(String version, String checksum) {
+        return new MarksUploads(uploads.remove(getUpload(version, checksum).key()));
+    }
+
+    /** Returns the marks of an upload, which may be incomplete or absent. */
+    List<Mark> listMarks(String version, String checksum) {
+        return getUpload(version, checksum).chunks().values().stream()
+                .flatMap(staged -> staged.chunk().decodeMarks().stream())
+                .toList();
     }
 
     MarksUploads withoutUploadsBefore(long position) {
