@@ -152,6 +152,11 @@ public sealed interface Query {
         private static final int TYPE = 8;
 
         @Override
+        public boolean isSupportedBy(int protocolVersion) {
+            return protocolVersion > 1;
+        }
+
+        @Override
         public void encode(ByteWriter writer) {
             writer.writeByte(TYPE);
         }
