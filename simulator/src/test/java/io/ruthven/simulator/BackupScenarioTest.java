@@ -88,11 +88,14 @@ class BackupScenarioTest {
         scenario.commitFills(10);
         Cut oldCut = cluster.awaitResult(operator.createCut("old")).orElseThrow();
         for (int day = 0; day < 20; day++) {
-            scenario.commitFills(100);
             scenario.runEndOfDay(scenario.workload.getGenerator().getTradeDate());
+            scenario.commitFills(100);
             scenario.workload.getGenerator().advanceTradeDate();
         }
-        List<Fill> openFills = scenario.commitFills(10);
+        // The next checkpoint makes this one redundant.
+        long lastClosedPosition = scenario.submitCommand(new Checkpoint()).position();
+        List<Fill> openFills = scenario.commitFills(100);
+        scenario.runEndOfDay(scenario.workload.getGenerator().getTradeDate());
         long minPosition = scenario.submitCommand(new Checkpoint()).position();
         long position = cluster.awaitResult(startDownload(minPosition)).orElseThrow();
         MemoryDirectory disk = new MemoryDirectory(2);
@@ -108,6 +111,10 @@ class BackupScenarioTest {
 
         backup.restoreReplica(disk, 1, List.of(1), new UUID(7, 7), archive);
 
+        assertThat(SealedFileNames.parseNumber(
+                        disk.listFiles(SealedFileNames.CHECKPOINTS).get(0)))
+                .as("the first checkpoint on the disk")
+                .isLessThanOrEqualTo(lastClosedPosition);
         RuthvenClient client = startRestoredCluster(disk, StoreSettings.TINY.withArchive(archive));
         assertThat(openFills)
                 .allMatch(fill -> cluster.awaitResult(client.submit(fill)).status() == Status.DUPLICATE);

@@ -2,6 +2,7 @@ package io.ruthven.server.store;
 
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.HardState;
+import io.ruthven.state.StateMachine;
 import io.ruthven.state.history.InMemoryFillHistory;
 import io.ruthven.state.position.PositionSettings;
 import io.ruthven.state.position.PositionStore;
@@ -18,6 +19,7 @@ import io.ruthven.storage.sealed.SealedFileInfo;
 import io.ruthven.storage.sealed.SealedFileNames;
 import io.ruthven.storage.sealed.SealedFileReceiver;
 import io.ruthven.storage.sealed.VerifiedDirectory;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -75,11 +77,12 @@ public record Backup(DataDirectory directory, long position, Consumer<String> pr
 
     /** Loads the checkpoint. */
     public BackupSummary readSummary() {
+        return BackupSummary.readSummary(directory, readHeader(), readState());
+    }
+
+    private StateMachine readState() {
         PositionStore positions = new PositionStore(PositionSettings.createDefault(1), Runnable::run);
-        return BackupSummary.readSummary(
-                directory,
-                readHeader(),
-                createCheckpointFiles().readState(position, new InMemoryFillHistory(), positions, () -> {}));
+        return createCheckpointFiles().readState(position, new InMemoryFillHistory(), positions, () -> {});
     }
 
     /**
@@ -116,14 +119,25 @@ public record Backup(DataDirectory directory, long position, Consumer<String> pr
 
     /** Stores each file where a running replica keeps it. */
     private void distributeFiles(DataDirectory target, Archive archive) {
-        ColdFileSet coldFiles = ColdFileSet.expectAllFiles(readHeader(), createVerifiedView(directory));
+        ColdFileSet coldFiles = ColdFileSet.expectAllFiles(readHeader(), createVerifiedView(directory))
+                .withEndOfDayCuts(readState().getCuts().getEndOfDayCuts());
         for (SealedFileInfo file : listFiles()) {
-            if (coldFiles.isColdFile(file.name()) && !coldFiles.servesOpenDates(file.name())) {
-                progressListener.accept("archiving " + file.name());
-                archive.storeFile(directory, file, IoPacer.UNPACED);
-            } else {
+            if (!coldFiles.isColdFile(file.name())
+                    || coldFiles.servesOpenDates(file.name())
+                    || !tryArchiveFile(file, archive)) {
                 copyFile(file, target, null);
             }
+        }
+    }
+
+    private boolean tryArchiveFile(SealedFileInfo file, Archive archive) {
+        progressListener.accept("archiving " + file.name());
+        try {
+            archive.storeFile(directory, file, IoPacer.UNPACED);
+            return true;
+        } catch (CorruptFileException | UncheckedIOException e) {
+            progressListener.accept("the archive has failed: " + e.getMessage());
+            return false;
         }
     }
 

@@ -71,6 +71,17 @@ final class ColdFileSet implements ColdFileLookup, StoredSegments {
         return files;
     }
 
+    /** Completes the result of {@link #expectAllFiles} for {@link #servesOpenDates}. */
+    ColdFileSet withEndOfDayCuts(Collection<CutInfo> endOfDayCuts) {
+        LongUnaryOperator finder = maxPosition -> listRequiredNames().stream()
+                .filter(name -> name.startsWith(SealedFileNames.CHECKPOINTS))
+                .mapToLong(SealedFileNames::parseNumber)
+                .filter(position -> position <= maxPosition)
+                .max()
+                .orElse(0);
+        return new ColdFileSet(header, fileList, finder, endOfDayCuts);
+    }
+
     static String formatName(StoredFile file) {
         return SealedFileNames.formatName(
                 file.kind() == Kind.CHECKPOINT ? SealedFileNames.CHECKPOINTS : SealedFileNames.HISTORY,
