@@ -20,3 +20,7 @@ unable to answer a fill for 30 s, when the script gave up. The reservation now c
 version used the one budget, in which a large file of expiries would have held back the gateways' frames for seconds, so these frames have a budget of their own.
 `SubmissionPipelineTest` fails without the count. The cost is one more pass over a frame that has commands other than fills. Each session loop can still exceed
 that budget by one frame, which is at most 100 MB.
+
+**That budget blocked administrators.** A model tester of the fix sent two such frames as a reader, and `load marks` and `load splits` timed out during the 50 s that they
+took. Administrators now have a third budget. A single batch that waited only for its own connection's earlier frame, such as a marks commit, was also not tried again
+when that was answered. Two more tests of `SubmissionPipelineTest` failed before. A large frame of boundary commands can still wait for those of its own kind of principal.

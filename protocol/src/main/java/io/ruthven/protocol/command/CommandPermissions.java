@@ -18,6 +18,10 @@ public final class CommandPermissions {
         return allowedCategories.test(Category.TRADE) && allowedSources.test(source);
     }
 
+    public boolean allowsCategory(Category category) {
+        return allowedCategories.test(category);
+    }
+
     /** Returns true unless the principal is a gateway, which the source of a fill identifies. */
     public boolean needsFillAttribution() {
         return allowedCategories.test(Category.ADMINISTRATION);

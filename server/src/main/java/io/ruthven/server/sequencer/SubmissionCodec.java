@@ -34,6 +34,9 @@ public final class SubmissionCodec {
     /** For submissions with boundary commands, which take so long to decide that fills must not wait for their memory. */
     final PreparationBudget boundaryBudget;
 
+    /** The same for administrators, whom the cut requests of readers must not delay. */
+    final PreparationBudget administrationBudget;
+
     final LookupMonitor lookups = new LookupMonitor();
     int replayLookupCount;
 
@@ -59,6 +62,7 @@ public final class SubmissionCodec {
         this.copyFilter = copyFilter;
         budget = new PreparationBudget(maxPreparedBytes);
         boundaryBudget = new PreparationBudget(maxPreparedBytes);
+        administrationBudget = new PreparationBudget(maxPreparedBytes);
         this.responseEncoder = new ResponseEncoder(copyFilter);
         this.clock = clock;
         this.loop = loop;

@@ -5,9 +5,12 @@ import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.Sha256;
 import io.ruthven.protocol.command.CommandPermissions;
+import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.wire.SubmitHeader;
 import io.ruthven.state.prepare.PreparedBatch;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.ObjIntConsumer;
 
 /**
@@ -33,9 +36,9 @@ public final class SubmissionPipeline {
     /** These precede {@link #unprepared}, and the first waits for a lookup. */
     private final ArrayDeque<Submission> prepared = new ArrayDeque<>();
 
+    private final List<PreparationBudget> awaitedBudgets = new ArrayList<>();
     private final Runnable turnTask = this::runScheduledTurn;
     private boolean isTurnScheduled;
-    private boolean isAwaitingBudget;
     private int reservedCommandCount;
     private int lookupCount;
     private int replayLookupCount;
@@ -93,6 +96,9 @@ public final class SubmissionPipeline {
         responder.accept(codec.encodeResponse(submission, protocolVersion), submission.cost);
         reservedCommandCount -= commandCount;
         budget.releaseCommands(commandCount);
+        if (reservedCommandCount == 0 && !awaitedBudgets.isEmpty()) {
+            advanceSubmissions();
+        }
     }
 
     /** Derives an ID that no other principal can state. A learner may name any principal, so its clients get other IDs. */
@@ -134,10 +140,10 @@ public final class SubmissionPipeline {
         int commandCount = countReservedCommands(submission);
         PreparationBudget budget = selectBudget(submission);
         if (budget.isExhausted() && reservedCommandCount + commandCount > PreparedBatch.MAX_COMMAND_COUNT) {
-            if (!isAwaitingBudget) {
-                isAwaitingBudget = true;
+            if (!awaitedBudgets.contains(budget)) {
+                awaitedBudgets.add(budget);
                 budget.addWaiter(() -> {
-                    isAwaitingBudget = false;
+                    awaitedBudgets.remove(budget);
                     advanceSubmissions();
                 });
             }
@@ -149,7 +155,12 @@ public final class SubmissionPipeline {
     }
 
     private PreparationBudget selectBudget(Submission submission) {
-        return submission.boundaryCommandCount == 0 ? codec.budget : codec.boundaryBudget;
+        if (submission.boundaryCommandCount == 0) {
+            return codec.budget;
+        }
+        return queue.permissions.allowsCategory(CommandType.Category.ADMINISTRATION)
+                ? codec.administrationBudget
+                : codec.boundaryBudget;
     }
 
     private static int countReservedCommands(Submission submission) {

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.AdvanceLogTime;
+import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandPermissions;
+import io.ruthven.protocol.command.CommandType.Category;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.SubmitHeader;
@@ -17,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -55,34 +58,67 @@ class SubmissionPipelineTest {
     @Test
     void framesOfEmptyCommandsOnManyConnectionsStayUnparsedBeyondTheBudget() {
         for (int connection = 0; connection < 16; connection++) {
-            submitFrame(new byte[Request.Submit.MAX_COMMAND_COUNT]);
+            submitFrame(openPipeline(category -> true), new byte[Request.Submit.MAX_COMMAND_COUNT]);
         }
         // A parsed frame takes about 3 MiB.
         assertThat(admissionTasks).hasSize(8);
 
-        submitFrame(new byte[1]);
+        submitFrame(openPipeline(category -> true), new byte[1]);
         assertThat(admissionTasks).hasSize(9);
     }
 
+    @Test
+    void cutRequestsOfReadersDelayNoAdministrator() {
+        codec.boundaryBudget.reserveCommands(Integer.MAX_VALUE);
+
+        submitCommands(openPipeline(category -> true), new Checkpoint(), 5);
+
+        assertThat(admissionTasks).hasSize(1);
+    }
+
+    @Test
+    void singleBatchWaitsOnlyForItsOwnConnection() {
+        codec.boundaryBudget.reserveCommands(Integer.MAX_VALUE);
+        SubmissionPipeline pipeline = openPipeline(Category.CUT::equals);
+        // The codec reuses an answered submission for the next frame.
+        Submission first = codec.decodeSubmission(
+                new SubmitHeader(), new ByteReader(new AdvanceLogTime().toBytes()), pipeline.queue.permissions, false);
+        codec.encodeResponse(first, 2);
+        submitCommands(pipeline, new AdvanceLogTime(), 1);
+        submitCommands(pipeline, new CreateCut("request", ""), 1);
+        assertThat(admissionTasks).containsExactly(first.admissionTask);
+
+        pipeline.sendResponse(first);
+
+        assertThat(admissionTasks).hasSize(2);
+    }
+
+    /** Uses a new connection of a reader. */
     private void submitCommands(Command command, int commandCount) {
+        submitCommands(openPipeline(Category.CUT::equals), command, commandCount);
+    }
+
+    private void submitCommands(SubmissionPipeline pipeline, Command command, int commandCount) {
         ByteWriter commands = new ByteWriter();
         for (int index = 0; index < commandCount; index++) {
             command.encode(commands);
         }
-        submitFrame(commands.toByteArray());
+        submitFrame(pipeline, commands.toByteArray());
     }
 
-    /** Uses a new connection. */
-    private void submitFrame(byte[] commands) {
-        new SubmissionPipeline(
-                        codec,
-                        "reader",
-                        new CommandPermissions(category -> true, source -> true),
-                        2,
-                        (response, cost) -> {})
-                .addSubmission(1, new SubmitHeader(), new ByteReader(commands), 0);
+    private void submitFrame(SubmissionPipeline pipeline, byte[] commands) {
+        pipeline.addSubmission(1, new SubmitHeader(), new ByteReader(commands), 0);
         while (!loopTasks.isEmpty()) {
             loopTasks.remove().run();
         }
+    }
+
+    private SubmissionPipeline openPipeline(Predicate<Category> allowedCategories) {
+        return new SubmissionPipeline(
+                codec,
+                "principal",
+                new CommandPermissions(allowedCategories, source -> true),
+                2,
+                (response, cost) -> {});
     }
 }
