@@ -34,7 +34,11 @@ filter's false positives would log part of every replay, each with a disk read d
 
 **Cost.** Under both conditions each repeat is decoded on the sequencer, and repeated amendments and conflicts are logged; not measured.
 
-**Still open** for a resend that `CopyFilter` has removed before the cancel is admitted
+**That was the smaller part.** The tester's script still failed in 127 of 175 cases: its resends activate the copy table, and were removed just before the cancel was
+admitted. We had guessed that this window was too short to matter. When a frame reaches its admission queue, its copies now become ordinary commands if one of them has been amended
+since. That takes 1 MiB. `CopyFilterTest` covers the detection.
+
+**Still open** for a copy whose cancel is admitted after that point, while its connection has a backlog
 (`simultaneousCopyReportsACancelThatPrecedesItsClientsPreviousFill`). Restoring copies works only before a frame's first batch is queued. Failing the frame
 later would make redundant gateways retry at every quick cancel, and give HTTP a 503 without a fault. Changing the reason afterwards would report a cancel
 that follows the client's next fill. None of the three was built.

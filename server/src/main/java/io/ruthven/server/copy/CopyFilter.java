@@ -39,6 +39,10 @@ public final class CopyFilter {
         this.table = table;
     }
 
+    public CopyTable getTable() {
+        return table;
+    }
+
     /** Reports the watermark of results that the loop sends. */
     public void setAppliedPosition(long position) {
         appliedPosition = position;
@@ -77,6 +81,7 @@ public final class CopyFilter {
         int copiedOffset = input.getOffset();
         int commandCount = 0;
         copies.hasOnlyFills = true;
+        copies.amendmentCount = table.getAmendmentCount();
         copies.epoch = table.getEpoch();
         for (; !isActive && input.hasRemaining(); commandCount++) {
             int length = input.readVarInt(input.getRemaining());
@@ -98,6 +103,7 @@ public final class CopyFilter {
                                         bodyOffsets[index],
                                         offsets[index + 1],
                                         commandCount,
+                                        hashes[index],
                                         copies)) {
                     remaining.writeRaw(buffer, copiedOffset, offsets[index] - copiedOffset);
                     copiedOffset = offsets[index + 1];

@@ -10,6 +10,9 @@ public final class CopyList {
     /** No original was admitted before this epoch. */
     long epoch;
 
+    /** The table's count of amendments before the copies were removed. */
+    long amendmentCount;
+
     boolean hasOnlyFills;
 
     // The trade date and source of the last copy.
@@ -22,6 +25,7 @@ public final class CopyList {
     /** From the high bits: the index in the submission (32), in {@link #batches} (24) and in that batch (8). */
     private long[] copies = {};
 
+    private long[] hashes = {};
     private int count;
     private int dequeuedBatchCount;
     private boolean hasRefusedOriginal;
@@ -89,13 +93,19 @@ public final class CopyList {
         batches.clear();
     }
 
-    void addCopy(int submissionIndex, PublishedBatch batch, int batchIndex) {
+    long getHash(int copyIndex) {
+        return hashes[copyIndex];
+    }
+
+    void addCopy(int submissionIndex, long hash, PublishedBatch batch, int batchIndex) {
         if (count == 0 || batches.get(batches.size() - 1) != batch) {
             batches.add(batch);
         }
         if (count == copies.length) {
             copies = Arrays.copyOf(copies, Math.max(8, 2 * count));
+            hashes = Arrays.copyOf(hashes, copies.length);
         }
+        hashes[count] = hash;
         copies[count++] = ((long) submissionIndex << Integer.SIZE) | ((batches.size() - 1L) << Byte.SIZE) | batchIndex;
     }
 }

@@ -32,6 +32,13 @@ public final class CopyTable {
     private volatile FillRing[] rings = {};
     private volatile long activeUntilPosition;
     private volatile long epoch = 1;
+
+    /** By slot, the hash of the fill that was amended last. Only the sequencer uses it. */
+    private final long[] amendedHashes = new long[SLOT_COUNT];
+
+    /** Rises after the amended fill's slot has been cleared. */
+    private volatile long amendmentCount;
+
     private long minValidEpoch;
     private int undecidedBackOfficeBatchCount;
     private long backOfficePosition;
@@ -59,7 +66,11 @@ public final class CopyTable {
             group.members().forEach(this::hideAffectedFills);
         } else if (command instanceof Amendment amendment) {
             byte[] key = amendment.originalId().toBytes();
-            slots.set(getSlot(hashKey(key, 0, key.length)), 0);
+            long hash = hashKey(key, 0, key.length);
+            slots.set(getSlot(hash), 0);
+            amendedHashes[getSlot(hash)] = hash;
+            long nextCount = amendmentCount + 1;
+            amendmentCount = nextCount;
         } else if (command.getType().getCategory() == CommandType.Category.ADMINISTRATION) {
             startEpoch();
         }
@@ -90,6 +101,21 @@ public final class CopyTable {
     /** Returns whether an original of {@code copies} may have been abandoned. Runs on the sequencer. */
     public boolean isAbandoned(CopyList copies) {
         return copies.getCount() > 0 && copies.epoch < minValidEpoch;
+    }
+
+    /** Returns whether an amendment of one of {@code copies} has been admitted since its removal. Runs on the sequencer. */
+    public boolean hasAmendedOriginal(CopyList copies) {
+        for (int index = 0; copies.amendmentCount != amendmentCount && index < copies.getCount(); index++) {
+            long hash = copies.getHash(index);
+            if (amendedHashes[getSlot(hash)] == hash) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    long getAmendmentCount() {
+        return amendmentCount;
     }
 
     static long hashKey(byte[] buffer, int offset, int length) {

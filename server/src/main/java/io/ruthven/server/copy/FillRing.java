@@ -54,7 +54,13 @@ final class FillRing {
 
     /** Adds the command at {@code submissionIndex} to {@code copies} if it has the body of a usable record. */
     boolean tryAddCopy(
-            int recordOffset, byte[] buffer, int bodyOffset, int bodyEnd, int submissionIndex, CopyList copies) {
+            int recordOffset,
+            byte[] buffer,
+            int bodyOffset,
+            int bodyEnd,
+            int submissionIndex,
+            long hash,
+            CopyList copies) {
         int start = recordOffset & (RING_BYTES - 1);
         int body = start + HEADER_BYTES;
         PublishedBatch batch = batches.getAcquire(Bytes.getUnsignedShort(records, start) % BATCH_SLOT_COUNT);
@@ -64,7 +70,7 @@ final class FillRing {
                 && batch.isUsable(index, recordOffset, HEADER_BYTES + bodyEnd - bodyOffset)
                 && Arrays.equals(records, body, body + bodyEnd - bodyOffset, buffer, bodyOffset, bodyEnd)
                 && isIntact(batch)) {
-            copies.addCopy(submissionIndex, batch, index);
+            copies.addCopy(submissionIndex, hash, batch, index);
             return true;
         }
         return false;

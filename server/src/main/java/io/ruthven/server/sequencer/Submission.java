@@ -88,6 +88,11 @@ final class Submission {
         return commands.getArray().length + unfilteredCommands.getArray().length;
     }
 
+    /** Runs on the sequencer. */
+    boolean hasAmendedCopy() {
+        return codec.copyFilter.getTable().hasAmendedOriginal(copies);
+    }
+
     /** Turns the copies back into ordinary commands. Runs on the sequencer, before any batch is queued. */
     void restoreCopies() {
         copies.clear();

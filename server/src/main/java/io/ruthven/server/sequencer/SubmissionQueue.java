@@ -75,7 +75,7 @@ final class SubmissionQueue {
         while (!waitingSubmissions.isEmpty()
                 && waitingSubmissions.element().copies.areOriginalsDequeued()) {
             Submission submission = waitingSubmissions.remove();
-            if (submission.copies.hasRefusedOriginal()) {
+            if (submission.copies.hasRefusedOriginal() || submission.hasAmendedCopy()) {
                 submission.restoreCopies();
             }
             for (int index = 0; index < submission.batches.size(); index++) {

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Cancel;
+import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandPermissions;
+import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillEncoder;
+import io.ruthven.protocol.command.FillId;
 import io.ruthven.state.prepare.BatchParser;
 import io.ruthven.state.prepare.PreparedBatch;
 import java.util.ArrayList;
@@ -69,6 +73,16 @@ class CopyFilterTest {
     }
 
     @Test
+    void removedCopyIsOutdatedOnlyByAnAmendmentOfItsFill() {
+        findCopyPositions(encodeFills(1, 4), GATEWAY);
+
+        admitCancel(5);
+        assertThat(table.hasAmendedOriginal(copies)).isFalse();
+        admitCancel(4);
+        assertThat(table.hasAmendedOriginal(copies)).isTrue();
+    }
+
+    @Test
     void recordThatIsBeingOverwrittenYieldsNoWrongPosition() {
         AtomicInteger appliedCount = new AtomicInteger(BATCH_SIZE);
         CompletableFuture<Void> writer = CompletableFuture.runAsync(() -> {
@@ -98,6 +112,14 @@ class CopyFilterTest {
         PublishedBatch published = publisher.publishBatch(commands, 0, bytes.length);
         table.admitBatch(commands, published);
         published.recordResults(commands, firstNumber, null);
+    }
+
+    private void admitCancel(int number) {
+        FillId id = ((Fill) Command.decode(new ByteReader(encodeFills(number, 1)))).id();
+        Cancel cancel = new Cancel(new FillId(id.tradeDate(), SOURCE, "cancel-" + number), id);
+        PreparedBatch commands = new PreparedBatch();
+        new BatchParser().parseBatch(new ByteReader(cancel.toBytes()), commands);
+        table.admitBatch(commands, null);
     }
 
     private List<Long> findCopyPositions(byte[] commands, CommandPermissions permissions) {
