@@ -101,11 +101,11 @@ public interface Cluster {
 
             @Override
             public List<SourceStatistics> fetchStatistics(int source) {
-                return Futures.awaitResult(client.listSources()
-                                .handle((answer, failure) -> hasFailedWith(failure, ErrorCode.MALFORMED_REQUEST)
-                                        ? List.<SourceStatistics>of()
-                                        : answer.value()))
-                        .stream()
+                // Replicas of release 0.1.0 close the connection instead of answering.
+                if (fetchReferencePosition() == UNKNOWN_POSITION) {
+                    return List.of();
+                }
+                return Futures.awaitResult(client.listSources()).value().stream()
                         .filter(statistics -> statistics.source() == source)
                         .toList();
             }

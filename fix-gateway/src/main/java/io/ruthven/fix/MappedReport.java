@@ -37,8 +37,6 @@ record MappedReport(
         }
         return new Group(
                 listMembers(candidate),
-                candidate.equals(candidates.get(0))
-                        ? aliasCheck
-                        : new AliasCheck(aliasCheck.codeIndex(), aliasCheck.codes(), aliasCheck.orderHash(), false));
+                candidate.equals(candidates.get(0)) ? aliasCheck : aliasCheck.withoutAssumedOrder());
     }
 }

@@ -159,10 +159,9 @@ final class OriginalResolver {
     /** An amendment that preceded its fill may be pending for the wrong Side, and then needs a second identity. */
     private Command selectAmendment(List<Command> candidates) {
         Command stated = candidates.get(0);
-        Amendment target = candidates.stream()
-                .filter(this::reachesFill)
+        Command target = candidates.stream()
+                .filter(candidate -> findRootId(candidate).isPresent())
                 .findFirst()
-                .map(OriginalResolver::findAmendment)
                 .orElse(null);
         if (target == null) {
             return candidates.stream()
@@ -170,9 +169,16 @@ final class OriginalResolver {
                     .findFirst()
                     .orElse(stated);
         }
+        // An original that is itself an amendment may be booked under two codes.
+        Optional<Command> repeat = findBookedCandidate(getId(stated), candidates)
+                .filter(candidate -> findRootId(candidate).equals(findRootId(target)));
+        if (repeat.isPresent()) {
+            return repeat.get();
+        }
+        FillId originalId = AliasCheck.getAliasedId(getFirstBooking(target));
         Command selected = candidates.stream()
                 .filter(candidate ->
-                        AliasCheck.getAliasedId(getFirstBooking(candidate)).equals(target.originalId()))
+                        AliasCheck.getAliasedId(getFirstBooking(candidate)).equals(originalId))
                 .filter(candidate -> !isPendingForOtherSide(getId(candidate), candidates))
                 .findFirst()
                 .orElse(stated);
@@ -186,24 +192,30 @@ final class OriginalResolver {
     }
 
     private boolean isPendingForOtherSide(FillId id, List<Command> candidates) {
-        return findBooking(id)
-                .filter(booked -> !reachesFill(booked))
-                .filter(booked -> candidates.stream()
-                        .anyMatch(candidate -> getFirstBooking(booked).hasSameContents(getFirstBooking(candidate))))
+        return findBookedCandidate(id, candidates)
+                .filter(booked -> findRootId(booked).isEmpty())
                 .isPresent();
     }
 
-    private boolean reachesFill(Command command) {
+    private Optional<Command> findBookedCandidate(FillId id, List<Command> candidates) {
+        return findBooking(id)
+                .flatMap(booked -> candidates.stream()
+                        .filter(candidate -> getFirstBooking(booked).hasSameContents(getFirstBooking(candidate)))
+                        .findFirst());
+    }
+
+    /** Returns the fill that the chain of {@code command} reaches, if any. */
+    private Optional<FillId> findRootId(Command command) {
         Set<FillId> visitedIds = new HashSet<>();
-        Amendment amendment = findAmendment(command);
-        while (amendment != null) {
+        Booking booking = getFirstBooking(command);
+        while (booking instanceof Amendment amendment) {
             Optional<Command> original = findBooking(amendment.originalId());
             if (original.isEmpty() || !visitedIds.add(amendment.originalId())) {
-                return false;
+                return Optional.empty();
             }
-            amendment = findAmendment(original.get());
+            booking = getFirstBooking(original.get());
         }
-        return true;
+        return Optional.of(booking.id());
     }
 
     private boolean isIdAvailable(Command command) {

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,9 +31,6 @@ final class ReportBooker {
     /** What replicas answer to a command whose checks need a later state machine version. */
     private static final Set<Reason> VERSION_REASONS =
             Set.of(Reason.VERSION_NOT_ACTIVE, Reason.UNSUPPORTED_VERSION, Reason.MALFORMED);
-
-    private static final String AWAITS_GROUP = "pending: no open trade date has the spread; the gateway books the"
-            + " amendment when it arrives; if its date is closed, book an adjustment and dismiss this report";
 
     /** The reports of a batch that have had no effect. */
     record Remainder(List<StoredReport> unbooked, List<StoredReport> pending) {}
@@ -133,16 +131,16 @@ final class ReportBooker {
         Set<FillId> aliasedIds =
                 acceptedVersion < CommandType.ALIASED_GROUP.getMinVersion() ? resolver.findAliasedFills() : Set.of();
         List<ResolvedReport> resolved = new ArrayList<>(chunk.size());
-        Remainder withheld = new Remainder(new ArrayList<>(), new ArrayList<>());
+        List<StoredReport> refused = new ArrayList<>();
         for (int index = 0; index < chunk.size(); index++) {
             MappedReport report = chunk.get(index);
             Command command = commands.get(index);
             Optional<String> refusal =
                     resolver.findMismatch(report, command).or(() -> upgradeGuard.findRefusal(report));
             if (refusal.isPresent()) {
-                withheld.unbooked().add(new StoredReport(report.message(), refusal.get()));
+                refused.add(new StoredReport(report.message(), refusal.get()));
             } else if (resolver.awaitsGroup(command)) {
-                withheld.pending().add(new StoredReport(report.message(), AWAITS_GROUP));
+                resolved.add(new ResolvedReport(report.message(), createRejectedAttempt(command), false));
             } else {
                 resolved.add(new ResolvedReport(
                         report.message(),
@@ -150,9 +148,18 @@ final class ReportBooker {
                         aliasedIds.contains(report.getStatedBooking().id())));
             }
         }
-        remainder.unbooked().addAll(withheld.unbooked());
-        remainder.pending().addAll(withheld.pending());
+        remainder.unbooked().addAll(refused);
         return resolved;
+    }
+
+    /**
+     * Repeats a leg, so that the cluster rejects the amendment. It still records when the amendment was first sent, which
+     * keeps a partial cancel from matching a later correction, and it names a closed date.
+     */
+    private static Group createRejectedAttempt(Command amendment) {
+        List<Booking> legs = new ArrayList<>(MappedReport.listMembers(amendment));
+        legs.add(1, legs.get(0));
+        return new Group(legs.subList(0, Math.min(legs.size(), Group.MAX_MEMBER_COUNT)));
     }
 
     private void bookResolvedReports(List<ResolvedReport> reports, Remainder remainder) {
@@ -177,7 +184,11 @@ final class ReportBooker {
      */
     Optional<StoredReport> resolveAmendment(StoredReport pending) {
         List<MappedReport> reports = mapReports(List.of(pending.message()), new ArrayList<>());
-        if (reports.isEmpty()) {
+        // Each further attempt would be logged too, so only a replay repeats one that has failed.
+        if (reports.isEmpty()
+                || Stream.of(Status.REJECTED, Status.CONFLICT)
+                        .map(Status::getLabel)
+                        .anyMatch(pending.reason()::startsWith)) {
             return Optional.of(pending);
         }
         OriginalResolver resolver = new OriginalResolver(cluster, reports);
@@ -203,7 +214,8 @@ final class ReportBooker {
         String description = result.status().getLabel() + ": " + result.reason().getDescription();
         return result.reason() == Reason.AMBIGUOUS_ALIAS
                 ? description + "; book it with ruthven load fills as "
-                        + MappedReport.listMembers(command).get(0).id().text() + " if it is missing, and dismiss it"
+                        + MappedReport.listMembers(command).get(0).id().text()
+                        + " if it is missing, and dismiss it; if OrderID varies for one order, add 37 to RuthvenIgnoredTags"
                 : description;
     }
 
@@ -275,18 +287,11 @@ final class ReportBooker {
         if (result.status() == Status.UNKNOWN && result.reason() != Reason.DATE_CLOSED) {
             return false;
         }
-        if (!result.isSuccess()) {
-            remainder
-                    .unbooked()
-                    .add(new StoredReport(
-                            submission.report().message(),
-                            describeFailure(submission.report().command(), result)));
-        } else if (result.reason() == Reason.PENDING) {
-            remainder
-                    .pending()
-                    .add(new StoredReport(
-                            submission.report().message(),
-                            "pending: " + result.reason().getDescription()));
+        ResolvedReport report = submission.report();
+        if (result.reason() == Reason.PENDING || result.reason() == Reason.REPEATED_GROUP_MEMBER) {
+            remainder.pending().add(new StoredReport(report.message(), "pending: " + Reason.PENDING.getDescription()));
+        } else if (!result.isSuccess()) {
+            remainder.unbooked().add(new StoredReport(report.message(), describeFailure(report.command(), result)));
         } else {
             (result.status() == Status.APPLIED ? appliedCount : duplicateCount).incrementAndGet();
             if (result.reason() == Reason.CANCELLED) {

@@ -55,9 +55,6 @@ final class ReportMapper {
     /** Sell, sell short, sell short exempt and sell plus. */
     private static final List<String> SELL_SIDES = List.of("2", "5", "6", "4");
 
-    /** The first of these that a report states identifies its order. */
-    private static final List<Integer> ORDER_TAGS = List.of(Tags.ORDER_ID, Tags.CL_ORD_ID);
-
     private static final String SIDE_AS_DEFINED = "B";
     private static final String SIDE_OPPOSITE = "C";
 
@@ -227,21 +224,37 @@ final class ReportMapper {
         if (codes.isEmpty()) {
             return null;
         }
-        String executionId = shortenId(body.getText(action == Action.FILL ? Tags.EXEC_ID : Tags.EXEC_REF_ID));
-        int codeIndex = 0;
+        boolean isFill = action == Action.FILL;
+        // ClOrdID changes whenever an order is replaced, so it cannot link an amendment to its fill.
+        Optional<Integer> orderTag = (isFill ? Stream.of(Tags.ORDER_ID, Tags.CL_ORD_ID) : Stream.of(Tags.ORDER_ID))
+                .filter(tag -> checks.isStated(body, tag) && !ReportChecks.ABSENT_IDS.contains(body.findText(tag)))
+                .findFirst();
+        boolean isOrderInId = orderTag.filter(settings.fillIdTags::contains).isPresent();
+        int ownCodeIndex = getSideIndex(body, getExecutionId(action, body));
+        return new AliasCheck(
+                isFill ? ownCodeIndex : getSideIndex(body, shortenId(body.getText(Tags.EXEC_REF_ID))),
+                ownCodeIndex,
+                codes,
+                orderTag.isEmpty() || isOrderInId ? AliasCheck.UNKNOWN_ORDER : hashOrder(body.findText(orderTag.get())),
+                isFill && checks.isStated(body, Tags.CUM_QTY)
+                        ? Double.hashCode(body.getDecimal(Tags.CUM_QTY).doubleValue())
+                        : 0,
+                // Every report that the session has missed is flagged as a copy, so the flag counts only without an
+                // order.
+                !isFill || isOrderInId || (isCopy && orderTag.isEmpty()));
+    }
+
+    private int getSideIndex(FieldList body, String executionId) {
+        int index = 0;
         for (int tag : settings.fillIdTags.subList(0, settings.fillIdTags.indexOf(Tags.SIDE))) {
-            codeIndex += (tag == Tags.EXEC_ID ? executionId : body.getText(tag)).length() + 1;
+            index += (tag == Tags.EXEC_ID ? executionId : body.getText(tag)).length() + 1;
         }
-        // Every report that the session has missed is flagged as a copy, so the flag counts only if no order is stated.
-        for (int tag : ORDER_TAGS) {
-            String order = body.findText(tag);
-            if (checks.isStated(body, tag) && !ReportChecks.ABSENT_IDS.contains(order)) {
-                return settings.fillIdTags.contains(tag)
-                        ? new AliasCheck(codeIndex, codes, AliasCheck.UNKNOWN_ORDER, true)
-                        : new AliasCheck(codeIndex, codes, hashOrder(order), action != Action.FILL);
-            }
-        }
-        return new AliasCheck(codeIndex, codes, AliasCheck.UNKNOWN_ORDER, isCopy || action != Action.FILL);
+        return index;
+    }
+
+    /** Nothing refers to a cancel, whose shortened ExecID could equal its original's. */
+    private String getExecutionId(Action action, FieldList body) {
+        return action == Action.CANCEL ? body.getText(Tags.EXEC_ID) : shortenId(body.getText(Tags.EXEC_ID));
     }
 
     private long hashOrder(String order) {
@@ -284,10 +297,7 @@ final class ReportMapper {
     private Trade createTrade(Action action, TradeFields trade, IdSides sides) {
         FieldList body = trade.body();
         LocalDate tradeDate = trade.tradeDate();
-        // Nothing refers to a cancel, whose shortened ExecID could equal its original's.
-        String executionId =
-                action == Action.CANCEL ? body.getText(Tags.EXEC_ID) : shortenId(body.getText(Tags.EXEC_ID));
-        FillId id = createId(trade, tradeDate, executionId, sides.own());
+        FillId id = createId(trade, tradeDate, getExecutionId(action, body), sides.own());
         if (action == Action.FILL) {
             return new Fill(id, createExecution(trade));
         }

@@ -3,10 +3,13 @@ package io.ruthven.fix;
 import io.ruthven.client.HistoryToken;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Reason;
@@ -18,6 +21,7 @@ import io.ruthven.state.history.InMemoryFillHistory;
 import io.ruthven.state.position.PositionSettings;
 import io.ruthven.state.position.PositionStore;
 import java.math.BigDecimal;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -61,6 +65,12 @@ final class ModelCluster implements Cluster {
     synchronized void removeBookings() {
         bookings.clear();
         state = null;
+    }
+
+    synchronized void closeDatesBefore(LocalDate date) {
+        logCommand(new PinEndOfDay(date, "eod", "", CreateCut.FORMAT_VERSION, false, true));
+        logCommand(new CloseDates(date, state.getPosition(), "checksum", true));
+        bookings.keySet().removeIf(id -> id.tradeDate().isBefore(date));
     }
 
     void restoreEmptyBackup() {

@@ -549,6 +549,84 @@ class ReportBookerTest {
         assertThat(cluster.appliedIds).doesNotContain("K1:2");
     }
 
+    @Test
+    void partialCancelThatWaitsForItsGroupDoesNotMatchALaterCorrection() throws Exception {
+        String half = SPREAD.replace("1418=10", "1418=5");
+        bookAndResolveReports(
+                "RuthvenMultileg=group",
+                half.replace("17=S1|150=F", "17=C1|19=S1|150=H"),
+                SPREAD,
+                half.replace("17=S1|150=F", "17=K1|19=S1|150=G"));
+
+        assertThat(cluster.appliedIds).containsExactly("S1:1#1", "S1:1#2", "K1:1#1", "K1:1#2");
+    }
+
+    /** The cancel gets a second identity, because it is resent with another code or was pending for the wrong one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void partialCancelUnderAnotherSellCodeDoesNotMatchALaterCorrection(boolean precedesFill) throws Exception {
+        String fill = "17=E1|150=F|" + SHORT_SALE;
+        String cancel = "17=BUST|19=E1|150=H|" + SALE.replace("32=100", "32=50");
+        String correction = "17=K1|19=E1|150=G|" + SHORT_SALE.replace("32=100", "32=50");
+        if (precedesFill) {
+            bookAndResolveReports("", cancel, fill, correction);
+        } else {
+            bookAndResolveReports("", fill, cancel.replace("54=2", "54=5"), correction, cancel);
+        }
+
+        ReportBooker booker = createBooker();
+        bookReports(booker, fill);
+        assertThat(booker.getCancelledCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100.0,0", "200,1"})
+    void secondHalfOfOneOrderIsNoRepeat(String cumulativeQuantity, int expectedUnbookedCount) throws Exception {
+        String fill = "17=E1|37=A|150=F|14=";
+
+        assertThat(bookReports(createBooker(), fill + "100|" + SALE, fill + cumulativeQuantity + "|" + SHORT_SALE))
+                .hasSize(expectedUnbookedCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,'',1", "true,'',1", "false,RuthvenIgnoredTags=37,0", "true,RuthvenIgnoredTags=37,0"})
+    void correctionOfAnotherOrderStaysListed(boolean precedesFill, String setting, int expectedCount) throws Exception {
+        String fill = "17=E1|37=A|11=A|150=F|" + SALE;
+        String correction = "17=K1|19=E1|37=B|11=B|150=G|" + SALE;
+
+        GatewayStore store = precedesFill
+                ? bookAndResolveReports(setting, correction, fill)
+                : bookAndResolveReports(setting, fill, correction);
+
+        assertThat(store.listUnbooked()).hasSize(expectedCount);
+    }
+
+    @Test
+    void resentAmendmentIsADuplicateAfterItsParentIsBookedUnderASecondCode() throws Exception {
+        String cancel = "17=C1|19=K1|150=H|" + SALE;
+        GatewayStore store = bookAndResolveReports(
+                "",
+                "17=E1|150=F|" + SHORT_SALE,
+                "17=K1|19=E1|150=G|" + SHORT_SALE,
+                cancel,
+                "17=K1|19=E1|150=G|" + SALE,
+                cancel);
+
+        assertThat(store.listUnbooked()).isEmpty();
+    }
+
+    @Test
+    void correctionOfAGroupOfAClosedDateSaysSo() throws Exception {
+        ReportBooker booker = createBooker("RuthvenMultileg=group");
+        bookReports(booker, SPREAD.replace("20260303", "20260302"));
+        cluster.closeDatesBefore(createId("S1").tradeDate());
+
+        assertThat(bookReports(booker, SPREAD.replace("17=S1|150=F", "17=K1|19=S1|1125=20260302|150=G")))
+                .singleElement()
+                .asString()
+                .contains("the original's trade date is closed");
+    }
+
     /** Books each report as a batch, and then resolves the pending amendments. */
     private GatewayStore bookAndResolveReports(String setting, String... bodies) throws IOException {
         GatewayStore store = new GatewayStore(GatewayFixture.loadSettings(directory));

@@ -80,8 +80,10 @@ class AliasRulesTest {
             state.applyCommand(createGroup(repeatOrder, false, createFill("E:2", 10)));
         }
 
-        Result result = state.applyCommand(
-                createGroup(cancelOrder, assumesSameOrder, new Cancel(createId("cancel"), createId("E:5"))));
+        Result result = state.applyCommand(createGroup(
+                cancelOrder,
+                assumesSameOrder,
+                new Cancel(createId("C:2"), createId("E:5"), 0, 0, false, BigDecimal.TEN)));
 
         assertThat(result.status()).isEqualTo(expected);
         assertThat(state.getNonZeroRows()).hasSize(expected == Status.APPLIED ? 0 : 1);
@@ -114,7 +116,7 @@ class AliasRulesTest {
     }
 
     private static Group createGroup(long orderHash, boolean assumesSameOrder, Booking... members) {
-        return new Group(List.of(members), new AliasCheck(2, "256", orderHash, assumesSameOrder));
+        return new Group(List.of(members), new AliasCheck(2, 2, "256", orderHash, 0, assumesSameOrder));
     }
 
     private static Fill createFill(String text, long quantity) {

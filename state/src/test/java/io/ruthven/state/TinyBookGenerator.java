@@ -157,7 +157,8 @@ final class TinyBookGenerator {
     }
 
     private Group generateAliasedGroup() {
-        return new Group(List.of(generateTrade()), new AliasCheck(1, "012", random.nextInt(3), random.nextBoolean()));
+        return new Group(
+                List.of(generateTrade()), new AliasCheck(1, 1, "012", random.nextInt(3), 0, random.nextBoolean()));
     }
 
     private Trade generateTrade() {

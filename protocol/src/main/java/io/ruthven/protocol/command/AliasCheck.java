@@ -10,12 +10,15 @@ import java.util.List;
  * Side code. For amendments, the aliases are those of their originals.
  *
  * @param codeIndex the index of that character in the ID's text
+ * @param ownCodeIndex its index in a member's own ID, which differs only for an amendment
  * @param codes the equivalent characters, which may include the ID's own
  * @param orderHash identifies the execution's order, or {@link #UNKNOWN_ORDER}
+ * @param progressHash differs between two fills of one order, like their cumulative quantities; 0 if unknown
  * @param assumesSameOrder whether the booking that the group repeats or amends counts as its own order's if either
  *     order is unknown
  */
-public record AliasCheck(int codeIndex, String codes, long orderHash, boolean assumesSameOrder) {
+public record AliasCheck(
+        int codeIndex, int ownCodeIndex, String codes, long orderHash, int progressHash, boolean assumesSameOrder) {
     public static final long UNKNOWN_ORDER = 0;
     private static final int MAX_CODE_COUNT = 8;
 
@@ -42,6 +45,16 @@ public record AliasCheck(int codeIndex, String codes, long orderHash, boolean as
         return aliases;
     }
 
+    /** Returns the aliases of the identity of {@code member} itself. */
+    public List<FillId> listOwnAliases(Booking member) {
+        return new AliasCheck(ownCodeIndex, ownCodeIndex, codes, orderHash, progressHash, assumesSameOrder)
+                .listAliases(member.id());
+    }
+
+    public AliasCheck withoutAssumedOrder() {
+        return new AliasCheck(codeIndex, ownCodeIndex, codes, orderHash, progressHash, false);
+    }
+
     public char getCode(FillId id) {
         return id.text().charAt(codeIndex);
     }
@@ -64,18 +77,23 @@ public record AliasCheck(int codeIndex, String codes, long orderHash, boolean as
                     codeIndex,
                     0,
                     getAliasedId(member).text().length() - 1L);
+            Fields.checkRange(
+                    "own alias code index", ownCodeIndex, 0, member.id().text().length() - 1L);
         }
     }
 
     void encode(ByteWriter writer) {
-        writer.writeVarLong(codeIndex).writeString(codes).writeLong(orderHash).writeBoolean(assumesSameOrder);
+        writer.writeVarLong(codeIndex).writeVarLong(ownCodeIndex).writeString(codes);
+        writer.writeLong(orderHash).writeInt(progressHash).writeBoolean(assumesSameOrder);
     }
 
     static AliasCheck decode(ByteReader reader) {
         return new AliasCheck(
                 reader.readVarInt(FillId.MAX_TEXT_LENGTH),
+                reader.readVarInt(FillId.MAX_TEXT_LENGTH),
                 reader.readString(),
                 reader.readLong(),
+                reader.readInt(),
                 reader.readBoolean());
     }
 }

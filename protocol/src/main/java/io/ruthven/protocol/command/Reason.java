@@ -71,8 +71,7 @@ public enum Reason {
     HISTORY_NOT_ARCHIVED("end of day has not archived the history up to this position", ARCHIVE_INCOMPLETE),
     POSITION_IN_FUTURE("the log has not reached this position", CUT_NOT_FOUND),
     HISTORY_DELETED("the history of this position was deleted; history show prints the oldest position", CUT_EXPIRED),
-    AMBIGUOUS_ALIAS(
-            "the execution is booked under another side code, and may be that of another order", CONTENTS_DIFFER),
+    AMBIGUOUS_ALIAS("the execution is booked under another side code or for another order", CONTENTS_DIFFER),
     ;
 
     private static final Reason[] VALUES = values();

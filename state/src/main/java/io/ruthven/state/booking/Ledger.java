@@ -277,11 +277,8 @@ public final class Ledger {
     private Result applyAliasedGroup(Group group, AliasRules rules, String principal) {
         HistoryEntry conflicting = rules.findConflictingEntry();
         if (conflicting == null) {
-            Result result = applyNewBookings(group, group.members(), principal);
-            if (result.isSuccess()) {
-                rules.recordKnownOrder();
-            }
-            return result;
+            rules.recordAttempt();
+            return applyNewBookings(group, group.members(), principal);
         }
         Group repeated = rules.findRepeatedGroup(conflicting);
         if (repeated != null) {

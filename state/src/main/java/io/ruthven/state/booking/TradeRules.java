@@ -279,7 +279,9 @@ final class TradeRules {
             Chain chain, Trade arrived, Queue<Amendment> attachable, Set<Amendment> waitingCancels) {
         boolean hasAttached = false;
         for (Amendment amendment = attachable.poll(); amendment != null; amendment = attachable.poll()) {
-            if (acceptsAmendment(chain, amendment) && tryStageOnTimeline(chain, amendment, arrived)) {
+            if (!AliasRules.amendsOtherOrder(context, amendment)
+                    && acceptsAmendment(chain, amendment)
+                    && tryStageOnTimeline(chain, amendment, arrived)) {
                 hasAttached = true;
                 hasAttachedPending = true;
                 pending = pending.withoutAmendment(amendment);
