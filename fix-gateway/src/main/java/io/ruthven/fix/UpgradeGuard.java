@@ -6,6 +6,7 @@ import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import java.nio.file.Files;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Releases 0.1.0 and 0.2.0 did not record their ID settings, so {@link IdentityGuard} cannot notice a change at the upgrade.
@@ -24,6 +26,7 @@ final class UpgradeGuard {
     private static final String PROBLEM = "may be booked by the previous release under other ID settings";
 
     private final Cluster cluster;
+    private final boolean derivesTradeDates;
 
     /** Has the time of the source's last booking, in microseconds, for each trade date that was open at the upgrade. */
     private final PropertiesFile file;
@@ -36,6 +39,7 @@ final class UpgradeGuard {
 
     UpgradeGuard(GatewaySettings settings, Cluster cluster) {
         this.cluster = cluster;
+        derivesTradeDates = settings.tradeDateZone.isPresent();
         file = getFile(settings);
         lastTimesByDate = file.readEntries();
     }
@@ -60,9 +64,7 @@ final class UpgradeGuard {
 
     Optional<String> findRefusal(MappedReport report) {
         FillId id = report.getStatedBooking().id();
-        String lastTime = lastTimesByDate.isEmpty()
-                ? null
-                : lastTimesByDate.get(id.tradeDate().toString());
+        String lastTime = findLastTime(id.tradeDate());
         if (lastTime == null
                 || !(report.getStatedBooking() instanceof Fill)
                 || exemptMessages.contains(report.message())) {
@@ -74,7 +76,8 @@ final class UpgradeGuard {
         boolean precedesUpgrade = wasSentBefore(wrapper, Long.parseLong(lastTime));
         boolean isResend = Stream.of(wrapper, body)
                 .anyMatch(fields -> fields.findText(Tags.POSS_RESEND).equals("Y"));
-        if (!(precedesUpgrade || isResend) || verifiedTypes.contains(reportingType) || !Files.exists(file.path())) {
+        boolean isVerified = verifiedTypes.contains(reportingType) && body.hasTag(Tags.TRADE_DATE);
+        if (!(precedesUpgrade || isResend) || isVerified || !Files.exists(file.path())) {
             return Optional.empty();
         }
         if (!isBooked(report, id)) {
@@ -85,6 +88,16 @@ final class UpgradeGuard {
             verifiedTypes.add(reportingType);
         }
         return Optional.empty();
+    }
+
+    /** Another RuthvenTradeDateZone moves a report to an adjacent date. */
+    private @Nullable String findLastTime(LocalDate date) {
+        String lastTime = lastTimesByDate.get(date.toString());
+        return lastTime != null || !derivesTradeDates
+                ? lastTime
+                : lastTimesByDate.getOrDefault(
+                        date.plusDays(1).toString(),
+                        lastTimesByDate.get(date.minusDays(1).toString()));
     }
 
     private boolean isBooked(MappedReport report, FillId id) {

@@ -19,6 +19,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -393,6 +394,44 @@ class ReportBookerTest {
         assertThat(store.replayReports(cluster)).isEqualTo(new ReportCounts(1, 0, 0, 1));
         Files.delete(directory.resolve("store/FIX.4.4-FIRM-VENUE.upgrade"));
         assertThat(store.replayReports(cluster)).isEqualTo(new ReportCounts(1, 0, 0, 0));
+    }
+
+    @Test
+    void tradeDateZoneCannotChangeTogetherWithTheUpgrade() throws Exception {
+        String morning = "122=20260303-14:00:00|17=E2|150=F|" + PURCHASE.replace("75=20260303", "60=20260303-14:00:00");
+        String night = morning.replace("E2", "E3").replace("14:00", "01:00");
+        bookReports(createBooker("RuthvenTradeDateZone=UTC"), morning, night);
+        bookWithEarlierRelease("RuthvenTradeDateZone=UTC");
+
+        assertThat(bookReports(createBooker("RuthvenTradeDateZone=America/New_York"), morning, night))
+                .singleElement()
+                .asString()
+                .contains("other ID settings");
+    }
+
+    /** By the venue's clock, the fill was sent in the second of its booking, which was the last before the upgrade. */
+    @Test
+    @Tag("known-issue")
+    void resendFromTheLastSecondBeforeAnUpgradeWithOtherIdSettingsIsNotBookedAgain() throws Exception {
+        bookWithEarlierRelease("");
+        bookReports(createBooker("RuthvenFillIdTags=17,55"), "43=Y|122=20260303-15:00:00|" + FILL);
+
+        assertThatThrownBy(() -> assertThat(cluster.appliedIds).containsExactly("E1:1"))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("E1:IBM");
+    }
+
+    @Test
+    @Tag("known-issue")
+    void simultaneousRepeatWithAnotherSellCodeIsNotBookedUnderVersion2() throws Exception {
+        cluster.version = 2;
+        ReportBooker secondSession = createBooker();
+        cluster.beforeNextSubmission.set(() -> bookReports(secondSession, "17=E1|150=F|" + SHORT_SALE));
+        bookReports(createBooker(), "17=E1|150=F|" + SALE);
+
+        assertThatThrownBy(() -> assertThat(cluster.appliedIds).containsExactly("E1:5"))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("E1:2");
     }
 
     /** Releases 0.1.0 and 0.2.0 wrote no identity file. */
