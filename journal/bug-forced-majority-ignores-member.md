@@ -16,6 +16,11 @@ which the Spin model may start at any time, so the model is unchanged.
 
 **Test.** `RecoveryTest.forcedQuorumKeepsAnEntryThatOnlyOneMemberStillHas`, which fails without the fix.
 
+**A gap in the fix.** A model tester of the fixes lost half of 300,000 fills on five real replicas, by resetting the new leader's connections for 0.2 s before its first commit.
+A member's silence was measured from the command, although a follower asks nobody, and the rule ended with the first new term for a member that had not restarted. Silence now counts
+from the start of each pre-vote, and the rule holds until a later term commits. A transfer, which skips the pre-vote, is ignored meanwhile
+(`RecoveryTest.forcedQuorumWaitsForALeaderThatIsInterruptedBeforeItsFirstCommit`).
+
 **Cost.** A member that stops just after the command delays the election by a second. One with the longest log that responds but cannot win, for example
 with a hung disk, delays it until it is stopped.
 

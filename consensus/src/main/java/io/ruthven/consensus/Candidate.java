@@ -31,6 +31,7 @@ final class Candidate implements Role {
     }
 
     void startPreVote(String cause) {
+        context.forcedMembers.restartTimeouts();
         preVotes = startAttempt(true);
         context.changeRole(this, cause);
         tick();

@@ -28,6 +28,7 @@ final class Recovery {
     }
 
     void tick() {
+        context.forcedMembers.tick();
         if (!committed.isLoaded()) {
             committed.requestCheckpoint(context.log.getBaseIndex());
         } else {

@@ -166,6 +166,43 @@ class RecoveryTest extends ThreeVoterFixture {
         assertThat(five.findLeader().node.getTerm()).isGreaterThan(term + 100);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void forcedQuorumWaitsForALeaderThatIsInterruptedBeforeItsFirstCommit(
+            boolean areLaggingVotersRebooted, boolean doesLeaderResign) {
+        TestCluster five = TestCluster.startCluster(5);
+        TestVoter leader = five.findLeader();
+        five.runForMillis(100);
+        Image shortenedDisk = five.getPeer(leader, 1).log.disk.createCopy();
+        List<TestVoter> lagging = List.of(five.getPeer(leader, 2), five.getPeer(leader, 3));
+        five.dropFilter = packet -> lagging.stream().anyMatch(packet::involvesVoter);
+        long index = five.commitEntries(1);
+        long term = leader.node.getTerm();
+        five.killVoter(leader);
+        five.restartVoter(five.rebootMachine(five.getPeer(leader, 1)), shortenedDisk);
+        TestVoter holder = five.rebootMachine(five.getPeer(leader, 4));
+        if (areLaggingVotersRebooted) {
+            lagging.forEach(five::rebootMachine);
+        }
+        five.inFlight.clear();
+        five.dropFilter = packet -> packet.senderId() == holder.id
+                && packet.decodeMessage() instanceof Message.AppendRequest request
+                && !request.entries().isEmpty();
+        forceQuorum(five.getRunningVoters().toArray(TestVoter[]::new));
+        five.runUntil(holder.node::isLeader);
+        five.runForMillis(1500);
+
+        if (doesLeaderResign) {
+            holder.node.resignLeadership(lagging.get(0).id, "no entry commits");
+        }
+        five.isolateVoter(holder);
+        five.runForMillis(700);
+        five.healNetwork();
+        five.runUntilConverged();
+
+        assertThat(five.findLeader().log.getTermAt(index)).isEqualTo(term);
+    }
+
     @Test
     void forcedQuorumDoesNotWaitForAMemberThatHasStopped() {
         TestCluster five = TestCluster.startCluster(5);
