@@ -18,5 +18,14 @@ keep the heartbeats, but still stop all fills.
 
 **Cost.** Deferring an amendment visits the pending members of its chain. Longer chains from before the upgrade still apply in one step.
 
-**Not fixed.** The fills of one group or log entry can together attach all of a source's 100,000, by the table in about 2 s. That takes
-dozens of pending amendments for each of thousands of fills. A limit per entry would reject valid fills. `StateKnownIssuesTest` shows it.
+## Many fills in one log entry
+
+The fills of one entry could together attach all of a source's 100,000, by the table in about 2 s. A rule with a limit per entry would reject valid fills.
+
+**Fix.** The leader counts the pending amendments that wait for each batch, and ends the entry at 1,000. Every replica also ends a poll after
+that many. No result changes. Test: `PendingAmendmentEntryTest`.
+
+**Cost.** One filter probe per fill, only while over 1,000 amendments are pending.
+
+**Not fixed.** A group, or a batch of 128 fills, is not divided, and amendments that are still in flight are not counted. `StateKnownIssuesTest` shows the group.
+

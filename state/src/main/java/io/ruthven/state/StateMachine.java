@@ -57,6 +57,9 @@ public final class StateMachine {
     /** The newest version of the rules and formats. It takes effect once a {@link Genesis} logs it. */
     public static final int VERSION = 3;
 
+    /** Attaching this many pending amendments takes some tens of milliseconds, after which the host should send its heartbeats. */
+    public static final int ATTACHMENTS_PER_ENTRY = 1000;
+
     private final ReplicatedState state;
     private final Catalogs catalogs;
     private final LogState log;
@@ -143,6 +146,17 @@ public final class StateMachine {
     public CompletableFuture<Void> findDuplicates(PreparedBatch batch) {
         resolver.resolveBatch(batch);
         return state.getLedger().findDuplicates(batch);
+    }
+
+    /** Counts the pending amendments that a resolved batch will attach. Returns 0 if all of them would fit one entry. */
+    public int estimateAttachmentCount(PreparedBatch batch) {
+        return getPendingCount() <= ATTACHMENTS_PER_ENTRY
+                ? 0
+                : state.getLedger().countWaitingAmendments(batch, ATTACHMENTS_PER_ENTRY);
+    }
+
+    public int getPendingCount() {
+        return catalogs.getPending().getCount();
     }
 
     /** Does {@link Ledger#explainDuplicate}. */

@@ -199,7 +199,7 @@ final class Admission {
         lastSubmitterBytes = batch.length + (queue == lastSubmitter ? lastSubmitterBytes : 0);
         lastSubmitter = queue;
         fence.recordAdmission(batch);
-        proposals.addBatch(batch);
+        proposals.addBatch(batch, applier.getState().estimateAttachmentCount(batch.commands));
         if (queue.earlyResults.hasDiscardedResult()) {
             applier.preloadRetries(batch.commands);
         }

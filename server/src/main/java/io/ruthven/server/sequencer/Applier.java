@@ -152,7 +152,11 @@ final class Applier {
         long startIndex = raft.getAppliedIndex();
         int maxBytes = proposals.hasOutstandingEntries() ? MAX_LEADER_BYTES_PER_POLL : MAX_FOLLOWER_BYTES_PER_POLL;
         int byteCount = 0;
-        while (loaded != null && !loaded.history().isBacklogged() && byteCount < maxBytes) {
+        int minPendingCount = loaded == null ? 0 : getState().getPendingCount() - StateMachine.ATTACHMENTS_PER_ENTRY;
+        while (loaded != null
+                && !loaded.history().isBacklogged()
+                && byteCount < maxBytes
+                && getState().getPendingCount() > minPendingCount) {
             LogEntry entry = pollPreparedEntry();
             if (entry == null) {
                 break;

@@ -8,6 +8,7 @@ import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.runtime.Clock;
 import io.ruthven.server.copy.CopyTable;
+import io.ruthven.state.StateMachine;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -151,7 +152,7 @@ final class Proposals {
     }
 
     /** Requires {@link ReplicatedLog#canPropose}. */
-    void addBatch(SubmittedBatch batch) {
+    void addBatch(SubmittedBatch batch, int attachmentCount) {
         if (getEntryNumberFor(batch) != openEntryNumber) {
             proposeOpenEntry();
         }
@@ -174,7 +175,10 @@ final class Proposals {
             open.cutMarksVersion = batch.findCutMarksVersion();
         }
         open.byteCount += entry.getLength() - start;
-        if (batch.endsEntry() || open.byteCount >= FULL_ENTRY_BYTES) {
+        open.attachmentCount += attachmentCount;
+        if (batch.endsEntry()
+                || open.byteCount >= FULL_ENTRY_BYTES
+                || open.attachmentCount >= StateMachine.ATTACHMENTS_PER_ENTRY) {
             proposeOpenEntry();
         }
     }
@@ -326,6 +330,7 @@ final class Proposals {
         long term;
         int byteCount;
         int commandCount;
+        int attachmentCount;
         boolean isDecided;
 
         @Nullable

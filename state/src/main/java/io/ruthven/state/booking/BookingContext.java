@@ -56,6 +56,24 @@ record BookingContext(
         return batch.getUncheckedKeys().skipAbsentKeys(batch.getFills().getHashes(), firstFill, endFill) - firstFill;
     }
 
+    /** Returns the number of pending amendments that wait for the trades of a resolved batch, up to {@code maxCount}. */
+    int countWaitingAmendments(PreparedBatch batch, int maxCount) {
+        int count = 0;
+        for (int index = 0; index < batch.getCommandCount() && count < maxCount; index++) {
+            if (batch.hasEarlyResult(index)
+                    || (batch.isSingleFill(index)
+                            && !pendingFilter.mayAwait(batch.getFills().getHash(batch.getFirstFill(index))))) {
+                continue;
+            }
+            for (Booking booking : IdentityCheck.getBookings(batch.getCommand(index))) {
+                if (count < maxCount && catalogs.getPending().awaitsOriginal(booking.id())) {
+                    count += catalogs.getPending().countDescendants(booking.id(), maxCount - count);
+                }
+            }
+        }
+        return count;
+    }
+
     /** Returns the position of the recent fill that the command at {@code commandIndex} copies, if that is cached. */
     long findRecentOriginal(PreparedBatch batch, int commandIndex) {
         int index = batch.getFirstFill(commandIndex);

@@ -99,6 +99,11 @@ public final class Ledger {
         return ChainPreloader.preloadChains(context.recorder(), batch);
     }
 
+    /** Returns the number of pending amendments that wait for the trades of a resolved batch, up to {@code maxCount}. */
+    public int countWaitingAmendments(PreparedBatch batch, int maxCount) {
+        return context.countWaitingAmendments(batch, maxCount);
+    }
+
     /** Prepares {@link #applySpan} and {@link #tryApplyFills} for a resolved batch, and loads the memory that they need. */
     public void beginBatch(PreparedBatch batch, String principal) {
         context.attribution().setPrincipal(principal);

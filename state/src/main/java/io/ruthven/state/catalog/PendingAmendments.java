@@ -36,6 +36,10 @@ public final class PendingAmendments {
         this.countsByInstrument = countsByInstrument;
     }
 
+    public int getCount() {
+        return byId.size();
+    }
+
     public int countAmendments(int source) {
         return Objects.requireNonNullElse(countsBySource.get(source), 0);
     }
@@ -71,6 +75,11 @@ public final class PendingAmendments {
                 ancestor = byId.get(rootId)) {
             rootId = ancestor.amendment().originalId();
         }
+        return countDescendants(rootId, maxCount + 1) > maxCount;
+    }
+
+    /** Returns the number of amendments that lead to {@code rootId}, up to the positive {@code maxCount}. */
+    public int countDescendants(FillId rootId, int maxCount) {
         Set<FillId> memberIds = new HashSet<>();
         Queue<FillId> parentIds = new ArrayDeque<>(List.of(rootId));
         while (!parentIds.isEmpty()) {
@@ -78,12 +87,12 @@ public final class PendingAmendments {
                 if (memberIds.add(child.id())) {
                     parentIds.add(child.id());
                 }
-                if (memberIds.size() > maxCount) {
-                    return true;
+                if (memberIds.size() == maxCount) {
+                    return maxCount;
                 }
             }
         }
-        return false;
+        return memberIds.size();
     }
 
     public PendingAmendments withAmendment(PendingAmendment pending) {
