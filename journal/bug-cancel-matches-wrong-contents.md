@@ -16,5 +16,6 @@
 
 **Cause.** A cancel discarded the fill's last contents, so only a backdated one was checked.
 
-**Fix**, under version 3. A cancelled chain keeps its highest correction. A cancel that is already pending still leaves the list with its fill.
+**Fix**, under version 3. A cancelled chain keeps its highest correction. A pending cancel of another quantity still leaves the list with its fill.
+My first fix let one of another account leave too, which a model tester of it found.
 Test: `PendingAmendmentTest.furtherCancelMustMatchTheFirstOrLastContents`. **Cost.** One correction more in such a chain's record.

@@ -22,6 +22,9 @@ its timeline, and records the difference under each date. A source that sends it
 - `RecordedSteps` did not know the pending amendments that version 1 had netted into another booking, so a backdated amendment after the upgrade could
   leave a date wrong. It now includes them.
 
+A model tester of the fix found that 1 or 2 of 3,000 random chains were still wrong after a further amendment. A correction with equal contents changes no row,
+so it was forgotten. The repair now stores the timeline even without a difference, and `RecordedSteps` includes such a winner.
+
 **Tests.** `ArrivalOrderTest.upgradeRepairsTheDatesThatAnEarlierVersionRecorded` upgrades at a random point of a random order and compares each date with
 the naive model; 32,000 seeds passed for each version. Also `TradeDateRepairTest`, and the simulator's model.
 

@@ -11,6 +11,11 @@ again after the definition gave 50 with exit status 0. After two rejections with
 
 **Cost.** One indexed history record per rejected correction.
 
+**A gap in that fix**, found by a model tester of it. For a row with an undefined name, the loader and the HTTP API send a fill of quantity 0, whose
+rejection was not recorded. Repairing the name in a partial cancel and reloading removed the whole fill. That rejection now counts too, at one indexed
+record each. Test: `amendmentCountsFromTheRejectionOfItsPlaceholder`. A row that never reaches the log, such as an unbooked FIX report, still counts from its
+first logged attempt.
+
 **Not fixed.** Another model tester showed that a rejected cancel also fixes the order of a different cancel with its identity, which is then
 `original_mismatch` until it gets a new ID. I did not key the rejection by contents: reloading a file after repairing a typo in a partial cancel
 sends the same commands, and would then remove the corrected fill silently. Expected failure:

@@ -47,6 +47,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ArrivalOrderTest {
     private static final int SEED_COUNT = Integer.getInteger("seeds", 150);
     private static final int DATE_COUNT = 3;
+    private static final int MAX_QUANTITY = 99;
 
     /** Has an opening position on the last date, and only bookings of that date. */
     private static final int OPENED_ACCOUNT = Integer.MAX_VALUE;
@@ -62,7 +63,7 @@ class ArrivalOrderTest {
     void positionsOfEachDateFollowFromTheAppliedBookings() {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
             Random random = new Random(seed);
-            List<Booking> bookings = generateBookings(random);
+            List<Booking> bookings = generateBookings(random, MAX_QUANTITY);
             for (int permutation = 0; permutation < 8; permutation++) {
                 Collections.shuffle(bookings, random);
                 checkOrder(
@@ -77,7 +78,8 @@ class ArrivalOrderTest {
         for (int seed = 0; seed < 8 * SEED_COUNT; seed++) {
             Random random = new Random(seed);
             // Version 1 compares IDs as text, which is their numeric order for one digit.
-            List<Booking> trades = new ArrayList<>(generateBookings(random).subList(0, 5 + seed % 6));
+            List<Booking> trades = new ArrayList<>(
+                    generateBookings(random, seed % 4 < 2 ? 1 : MAX_QUANTITY).subList(0, 5 + seed % 6));
             Collections.shuffle(trades, random);
             int upgradeIndex = Math.min(trades.size(), random.nextInt(2 * trades.size()));
             StateFixture state = new StateFixture(version);
@@ -198,7 +200,7 @@ class ArrivalOrderTest {
         return new RowChange(change.accountId(), change.instrumentId(), quantity, change.cash());
     }
 
-    private static List<Booking> generateBookings(Random random) {
+    private static List<Booking> generateBookings(Random random, int maxQuantity) {
         List<Booking> bookings = new ArrayList<>();
         for (int index = 0; index < 11; index++) {
             int day = random.nextInt(DATE_COUNT);
@@ -207,7 +209,7 @@ class ArrivalOrderTest {
             Execution execution = new Execution(
                     accountId,
                     random.nextInt(4) == 0 ? OPTION : STOCK,
-                    BigDecimal.valueOf(1 + random.nextInt(99)),
+                    BigDecimal.valueOf(1 + random.nextInt(maxQuantity)),
                     BigDecimal.ONE,
                     0);
             if (index < 3) {

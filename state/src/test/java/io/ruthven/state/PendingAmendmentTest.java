@@ -16,6 +16,7 @@ import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
+import io.ruthven.protocol.command.PendingAmendment;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
@@ -249,6 +250,26 @@ class PendingAmendmentTest {
                 false,
                 execution.quantity()));
         assertThat(state.getNonZeroRows()).isEmpty();
+    }
+
+    /** The loader and the HTTP API send such a fill for a row with an undefined name. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void amendmentCountsFromTheRejectionOfItsPlaceholder(boolean isCorrectionFirst) {
+        state.requireApplied(FILL);
+        state.requireRejected(createFill(isCorrectionFirst ? "c" : "x", "0", "0"), Reason.ZERO_QUANTITY);
+        state.applyCommand(isCorrectionFirst ? PARTIAL_CANCEL : CORRECTION);
+        List.of(CORRECTION, PARTIAL_CANCEL).forEach(state::applyCommand);
+        assertThat(state.getRows()).containsExactly(createRow(STOCK, isCorrectionFirst ? "0" : "50", "0"));
+    }
+
+    @Test
+    void cancellationEndsAPendingCancelOfAnotherQuantityButNotOfAnotherAccount() {
+        Cancel ofOtherAccount = new Cancel(createId("z"), FILL.id(), 2, 0, false);
+        state.requireApplied(ofOtherAccount, PARTIAL_CANCEL, FILL, createCancel("y", "a"));
+        assertThat(state.machine.getPendingAmendments())
+                .map(PendingAmendment::amendment)
+                .containsExactly(ofOtherAccount);
     }
 
     private static Cancel createQuantityCancel(String originalText) {

@@ -67,6 +67,34 @@ class TradeDateRepairTest {
     }
 
     @Test
+    void chainWithoutAnErrorKeepsTheAmendmentsThatTheRepairFound() {
+        StateFixture upgraded = new StateFixture(1);
+        Correction sameDay = createCorrection("g1", "a", "70", "0");
+        upgraded.requireApplied(
+                new Correction(createId(2, "g2"), createId("a"), sameDay.execution()),
+                createFill("a", "100", "0"),
+                sameDay,
+                UPGRADE,
+                createCancel("x", "g1"));
+        assertThat(upgraded.getRowsOfDate(0)).isEmpty();
+    }
+
+    @Test
+    void correctionThatChangedNoRowKeepsItsRankAfterTheUpgrade() {
+        StateFixture upgraded = new StateFixture(2);
+        upgraded.requireApplied(
+                createFill("a", "100", "0"),
+                createCorrection("g2", "a", "100", "0"),
+                new Correction(
+                        createId(1, "g3"),
+                        createId("a"),
+                        createFill("a", "50", "0").execution()),
+                UPGRADE,
+                createCorrection("g1", "a", "70", "0"));
+        assertThat(upgraded.getRowsOfDate(0)).containsExactly(createRow(STOCK, "100", "0"));
+    }
+
+    @Test
     @Tag("known-issue")
     void upgradeRepairsAClosedDate() {
         state.closeDatesBefore(1);

@@ -236,19 +236,18 @@ final class ChainModel {
         }
         ChainModel repaired = copy();
         repaired.recordedIds.addAll(memberIds);
-        List<Row> stagedRows = new ArrayList<>();
+
         boolean isRefused = book.isRefused(
                 () -> repaired.findMissingChanges(fill, memberIds).forEach((date, rows) -> {
                     for (Row row : Row.sumByKey(List.of(), rows)) {
                         if (row.quantity().signum() != 0 || row.cash().signum() != 0) {
                             book.requireUndoable(row.instrumentId(), root.position(), root.getTradeDate());
                             book.stageChange(fill, date, root.getTradeDate(), row);
-                            stagedRows.add(row);
                         }
                     }
                 }),
                 true);
-        if (!isRefused && !stagedRows.isEmpty()) {
+        if (!isRefused) {
             recordedIds.addAll(memberIds);
         }
     }
@@ -325,7 +324,13 @@ final class ChainModel {
     private boolean matchesFill(Amendment amendment, Fill fill) {
         if (!(amendment instanceof Cancel cancel)
                 || (findContents(fill, selectDate(fill, cancel)) == null
-                        && (hasEarlierCancel(fill) || pending.contains(cancel)))
+                        && (hasEarlierCancel(fill)
+                                || (pending.contains(cancel)
+                                        && (matchesRow(cancel, fill.execution())
+                                                || findLastCorrection(fill)
+                                                        .filter(last ->
+                                                                matchesRow(cancel, ((Correction) last).execution()))
+                                                        .isPresent()))))
                 || matchesExecution(cancel, fill.execution())) {
             return true;
         }
@@ -366,8 +371,11 @@ final class ChainModel {
     }
 
     private static boolean matchesExecution(Cancel cancel, Execution execution) {
-        return matchesQuantity(cancel, execution)
-                && List.of(0, execution.accountId()).contains(cancel.accountId())
+        return matchesQuantity(cancel, execution) && matchesRow(cancel, execution);
+    }
+
+    private static boolean matchesRow(Cancel cancel, Execution execution) {
+        return List.of(0, execution.accountId()).contains(cancel.accountId())
                 && List.of(0, execution.instrumentId()).contains(cancel.instrumentId());
     }
 

@@ -152,7 +152,8 @@ final class Chain {
      *
      * @param precedesCancel whether the cancel follows a correction. It may state no contents that such a correction has
      *     superseded, and no quantity that only another correction gave the fill.
-     * @param timeline supplies that of a cancelled fill, or null before version 3. A further cancel changes nothing unless it has an earlier date, so it then needs no check if it is pending or the last contents are unknown.
+     * @param timeline supplies that of a cancelled fill, or null before version 3. A further cancel changes nothing unless it has an earlier date, so
+     *     its quantity then does not matter if it is pending, and nothing does if the last contents are unknown.
      */
     boolean acceptsAmendment(
             Amendment amendment,
@@ -166,7 +167,8 @@ final class Chain {
         if (state.cancelled()) {
             ChainTimeline cancelled = timeline.get();
             if (cancelled == null
-                    || (!cancelled.endsAfter(cancel) && (!state.knowsWinner() || isPending.getAsBoolean()))) {
+                    || (!cancelled.endsAfter(cancel)
+                            && (!state.knowsWinner() || (isPending.getAsBoolean() && matchesRow(cancel))))) {
                 return true;
             }
             if (!state.knowsWinner() && cancelled.steps().size() > 1) {
@@ -175,6 +177,14 @@ final class Chain {
         }
         candidates.addAll(state.listWinner());
         return matchesCorrection(cancel, candidates, precedesCancel);
+    }
+
+    /** Compares the account and instrument of {@code cancel} with the first and the last contents. */
+    private boolean matchesRow(Cancel cancel) {
+        return Stream.concat(
+                        Stream.of(root.execution()),
+                        Stream.ofNullable(state.winner()).map(Correction::execution))
+                .anyMatch(cancel.downgradeTo(2)::matchesExecution);
     }
 
     private boolean matchesCorrection(

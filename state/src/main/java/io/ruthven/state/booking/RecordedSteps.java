@@ -36,6 +36,10 @@ final class RecordedSteps {
             } else {
                 steps.addAll(readPosition(context, position, rootId));
             }
+            if (winner != null && winner.execution().equals(previous)) {
+                // It changed no row, but outranks a correction that arrives later.
+                steps.add(new ChainTimeline.Step(winner, state.winnerDepth()));
+            }
             previous = winner == null ? previous : winner.execution();
         }
         return steps;

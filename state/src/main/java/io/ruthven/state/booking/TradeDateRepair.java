@@ -70,7 +70,7 @@ final class TradeDateRepair {
         List<Update> updates = addRevisions(chain, scannedUpdates);
         ChainTimeline timeline = Objects.requireNonNull(chain.getTimeline(() -> readSteps(updates)));
         Map<Integer, Difference> differences = computeDifferences(timeline, updates);
-        if (!differences.isEmpty() && !blocksSplits(rootId.source(), differences.keySet())) {
+        if (!blocksSplits(rootId.source(), differences.keySet())) {
             stageDifferences(chain, differences).commit(result, principal);
             chain.setTimeline(timeline);
             chains.recordChanges();

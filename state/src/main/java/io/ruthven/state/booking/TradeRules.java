@@ -165,13 +165,18 @@ final class TradeRules {
         rejectIfSuperseded(chain, chain.getContents());
     }
 
-    /** Lets a resend of each correction, and of each cancel with a quantity, count from the current position. */
+    /**
+     * Lets a resend of each correction, and of each cancel with a quantity, count from the current position. A fill
+     * of quantity 0 may be the placeholder of one that has an undefined name.
+     */
     void recordRejection(List<? extends Booking> bookings) {
         if (!context.isAtLeastVersion3()) {
             return;
         }
         for (Booking booking : bookings) {
             if (booking instanceof Correction
+                    || (booking instanceof Fill fill
+                            && fill.execution().quantity().signum() == 0)
                     || (booking instanceof Cancel cancel && cancel.quantity().signum() != 0)) {
                 chains.recordRejection(booking.id(), context.getPosition());
             }
