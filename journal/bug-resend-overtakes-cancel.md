@@ -36,7 +36,8 @@ filter's false positives would log part of every replay, each with a disk read d
 
 **That was the smaller part.** The tester's script still failed in 127 of 175 cases: its resends activate the copy table, and were removed just before the cancel was
 admitted. We had guessed that this window was too short to matter. When a frame reaches its admission queue, its copies now become ordinary commands if one of them has been amended
-since. That takes 1 MiB. `CopyFilterTest` covers the detection.
+since. That takes 1 MiB. `copyReportsACancelThatWasAdmittedWhileItWaited` fails without it, and the script passed three times, with 480 such resends.
+The bursty benchmark at 20,000 fills/s, on one replica of a busy machine, had a p99 of 20, 13 and 11 ms before these fixes and 23, 10 and 23 ms after, alternately. That is within its noise.
 
 **Still open** for a copy whose cancel is admitted after that point, while its connection has a backlog
 (`simultaneousCopyReportsACancelThatPrecedesItsClientsPreviousFill`). Restoring copies works only before a frame's first batch is queued. Failing the frame

@@ -147,6 +147,29 @@ class CopyScenarioTest extends ThreeReplicaFixture {
         assertThat(cluster.awaitResult(calls.get(1)).reason()).isEqualTo(Reason.CANCELLED);
     }
 
+    /** The frame has a copy of the last fill of the other client's backlog, so it waits until the cancel is admitted. */
+    @Test
+    void copyReportsACancelThatWasAdmittedWhileItWaited() {
+        List<Reason> reasons = new ArrayList<>();
+        for (int round = 0; round < 8; round++) {
+            List<Fill> booked = createFills(10);
+            awaitResults(submitCommands(scenario.client, booked));
+            FillId id = booked.get(0).id();
+            List<Command> backlog = new ArrayList<>(createFills(500));
+            backlog.add(new Cancel(new FillId(id.tradeDate(), id.source(), "cancel-" + round), id));
+            List<CompletableFuture<Result>> originals = submitCommands(scenario.client, backlog);
+            cluster.runFor(Duration.ofNanos(round * 30_000L));
+            List<Result> results = awaitResults(
+                    submitCommands(dropCopy, List.of(backlog.get(499), scenario.createFill(), booked.get(0))));
+            if (results.get(1).position()
+                    > cluster.awaitResult(originals.get(500)).position()) {
+                reasons.add(results.get(2).reason());
+            }
+        }
+
+        assertThat(reasons).containsOnly(Reason.CANCELLED);
+    }
+
     /** The resend counts as a copy before the cancel arrives, and then waits behind its client's backlog. */
     @Test
     @Tag("known-issue")
