@@ -3,6 +3,8 @@
 Found by model testers of the FIX gateway. Cases: `connectors/copy-with-other-sell-code`,
 `connectors/early-cancel-of-short-sale-never-applies`.
 
+The log has since taken over the lookups: [bug-fix-side-code-orders.md](bug-fix-side-code-orders.md).
+
 ## Symptom and cause
 
 A fill's ID contains its Side code. A PossResend copy of a short sale with Side 2 was a new fill. A cancel with Side 2 that
