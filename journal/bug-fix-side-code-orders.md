@@ -47,3 +47,13 @@ Before version 3 the race and the amendment of an unbooked repeat remain, becaus
 A new command type and reason. A report with an order has a second history record and index entry. FIX fills with tag 54 in their ID
 leave the sequencer's fast path, and a duplicate behind a new fill of its batch is logged. A flagged copy with another code is unbooked
 if it states an order and the booking has none. A venue that changes OrderID needs `RuthvenIgnoredTags=37` for its corrections.
+
+`benchmarks/fix-gateway`, adapted to 200,000 reports per gateway and to concurrent gateways, ran three times per commit, alternately, on 32 idle cores:
+
+| Reports/s | Release 0.2.0 | With the logged check |
+| --- | --- | --- |
+| One gateway, median and range of nine warm rounds | 238,000 (168,000 to 311,000) | 69,000 (64,000 to 80,000) |
+| The slowest of 30 gateways | 30,400, 53,800 and 50,900 | 5,900, 5,800 and 5,800 |
+
+The lookups had allowed 15,000, on a busy machine. A tester's lead was their load with 30 gateways: under version 3 only a gateway's first batch has them,
+and each run booked all 6.8 million reports without a logged retry.
