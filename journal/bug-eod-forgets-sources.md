@@ -27,3 +27,7 @@ for a resend that stops together with its leader before the `Resend` commits. `k
 
 **Cost.** A discontinued source stays in `--finished-sources`. An unsorted file of two dates delays the closing until its source books again. A
 replay of two dates takes two log positions. Version 3 checkpoints have one more section.
+
+**Two gaps, found by model testers.** A duplicate was logged only if no new fill had followed it, so a restart still forgot a resend beside new fills
+(`resendBesideNewFillsOutlastsItsLeader`). Such a source now costs up to 10 commands a second. And a manual cancel finished a source without a fill in any open date
+(`laterDatedCancelDoesNotFinishASourceWithoutAnOpenFill`).

@@ -12,3 +12,6 @@
 The last test uses recent dates, to be fast, and checks that the new rule refuses them before the summary does. Before the fix it failed only by its message.
 
 **Cost.** After a restore, `eod` needs the closing marks loaded again. A restatement reads each archive for its checksum.
+
+**Faults of the first version**, found by a model tester. With the undone closing it also moved the archive of a date that was closed before the backup, and a second restore
+chose the same subdirectory and failed (`repeatedRestoresKeepTheArchiveOfAClosingBeforeTheBackup`).

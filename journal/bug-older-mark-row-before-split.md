@@ -21,3 +21,6 @@ and the version's leaves no mark, so reports name the instrument until a new one
 `MarksTest.rowDatesSurviveRestartsAndBases`.
 
 **Cost.** Such a load takes one more round trip, and up to twice the commands. The dates are no part of a version's identity.
+
+**Fault of the first version.** A model tester's close of 20:00 in New York had UTC timestamps of the next date, and lost its mark. A time in UTC is now read in the
+offset of `--as-of` (`ValuationTest.rowInUtcHasTheDateOfTheMarketsOffset`).

@@ -21,3 +21,4 @@ A model tester loaded an opening of D after `eod` for D, and restated D+1. The r
 the day's profit was 60,000 for 0. The baseline read the history only of dates before D, and offline only after a flag that the manifest
 could not have yet. It now reads every date that has closed since, in one scan, except those that the manifest shows as final. Without the cluster such a
 report has no `profit_since_eod`. Test: `ValuationTest.lateOpeningIsNoProfitOfTheNextDatesRestatedCut`.
+The first version missed a date without fills (`lateOpeningOfADateWithoutFillsIsNoProfit`); after one, the day's profit now needs the cluster.

@@ -50,3 +50,6 @@ would change a report's status.
 
 **No fix is possible for the rest**: without a cluster and without `--splits`, the same files result from a 10-for-9 split and from a rise of 11%. Refusing
 them refuses every offline intraday report. `smallSplitThatNoInputListsKeepsTheCutsUnits` is the expected failure.
+
+The first version applied the two offline rules always, and a model tester lost the firm's figures in `risk watch` at a real fall of 20%. They now apply only
+if the cluster was not asked (`ValuationTest.crashOfAShareKeepsItsFiguresIfTheClusterHasNoLaterSplit`). A split that nobody has booked is then a price move, as before.

@@ -16,12 +16,11 @@ with current prices that have returned to that level. `oldCloseWithoutAnyDateRep
 | Require it while the live version has one, or if `--base` is not live | The documented ticks, undated and based on a dated close, are exactly that |
 | The file's modification time | A corrected close is a new file |
 
-## A second attempt: the contents
+## A second attempt, undone: the contents
 
-The argument above holds for one price, but a real corrected close equals the old one in nearly every row. Under version 3 each end of day keeps the first
-chunk of its marks (`CloseSamples`). Undated marks that change most of it, and at least 8 distinct prices, from the live marks back to that close are
-rejected, from any client. Comparing whole versions would fail after 16 ticks, which unload the close. The reason is the existing
-`original_date_required`, because clients of release 0.2.0 cannot decode a new one.
-Test: `ValuationTest.undatedCorrectionOfAWholeCloseReplacesNoLaterMarks`. Cost: up to 25 KB per checkpoint, and 40 chunks decoded per undated load; not timed.
+A real corrected close equals the old one in nearly every row. So each end of day kept its first 192 marks, and the cluster rejected undated marks that changed
+most of them, and at least 8 distinct prices, from the live marks back to that close. Its test passed.
 
-What remains is a book of fewer than 8 prices, and a correction that lists only its changes over `--base`. That is the documented command for a tick.
+A model tester then showed that plain use sends the same command to the same state: a feed that publishes the official close overnight, a start-of-day load, and the
+rollback of a bad tick. All were rejected, cuts kept the tick (13 for 10), and the loader of release 0.1.0 has no `--as-of` to get past it. A check in the new loader
+alone would stop the same scripts. That was worse than the bug, whose user can pass `--as-of`, so it was undone.

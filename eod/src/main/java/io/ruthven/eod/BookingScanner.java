@@ -120,7 +120,8 @@ public record BookingScanner(JobContext context, @Nullable Path extractsDirector
         for (Path file : listManifestFiles(root)) {
             Manifest manifest = Manifest.readFile(file);
             if (!Extract.belongsToCluster(manifest, context)
-                    || file.resolveSibling("").endsWith("cluster-" + manifest.getClusterId())) {
+                    || String.valueOf(file.resolveSibling("").getFileName())
+                            .startsWith("cluster-" + manifest.getClusterId())) {
                 continue;
             }
             endedDates.add(manifest.getTradeDate());

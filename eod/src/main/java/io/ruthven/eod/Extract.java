@@ -248,13 +248,19 @@ public final class Extract {
             requireNoForeignFiles(cut);
         } else if (isForeign) {
             String name = "cluster-" + existing.getClusterId();
+            // A cut keeps its cluster ID through any number of restores.
+            for (int number = 2;
+                    existsIn(directory.resolve(name))
+                            || Files.exists(directory.resolve(name).resolve(INCOMPLETE_MANIFEST_NAME));
+                    number++) {
+                name = "cluster-" + existing.getClusterId() + "-" + number;
+            }
             context.onWarning().accept("moving the extract of another cluster to " + directory.resolve(name));
             moveToSubdirectory(existing, name, listClusterFileNames(closedDates));
         } else if (existing.getRevision() < endOfDay.revision()) {
             // The new manifest takes the archives' checksums from the files.
             for (LocalDate date : existing.getClosedDates()) {
                 existing.requireIntactArchive(FillArchive.resolveFile(directory, date));
-                closedDates.add(date);
             }
             moveToSubdirectory(existing, "revision-" + existing.getRevision(), REVISION_FILE_NAMES);
         } else {
@@ -272,20 +278,22 @@ public final class Extract {
 
     /** Returns the closed dates whose intact archive an earlier revision of this cluster lists as complete. */
     private SortedSet<LocalDate> listRevisionArchives(JobContext context) throws IOException {
-        SortedSet<LocalDate> dates = new TreeSet<>();
+        List<Manifest> manifests = new ArrayList<>(Stream.ofNullable(existing).toList());
         try (DirectoryStream<Path> revisions = Files.newDirectoryStream(directory, "revision-*")) {
             for (Path revision : revisions) {
-                if (!existsIn(revision)) {
-                    continue;
+                if (existsIn(revision)) {
+                    manifests.add(Manifest.readFile(revision.resolve(MANIFEST_NAME)));
                 }
-                Manifest manifest = Manifest.readFile(revision.resolve(MANIFEST_NAME));
-                for (LocalDate date : manifest.getClosedDates()) {
-                    if (!dates.contains(date)
-                            && date.isBefore(context.readSummary().firstOpenDate())
-                            && belongsToCluster(manifest, context)
-                            && manifest.matchesFile(FillArchive.resolveFile(directory, date))) {
-                        dates.add(date);
-                    }
+            }
+        }
+        SortedSet<LocalDate> dates = new TreeSet<>();
+        for (Manifest manifest : manifests) {
+            for (LocalDate date : manifest.getClosedDates()) {
+                if (!dates.contains(date)
+                        && date.isBefore(context.readSummary().firstOpenDate())
+                        && belongsToCluster(manifest, context)
+                        && manifest.matchesFile(FillArchive.resolveFile(directory, date))) {
+                    dates.add(date);
                 }
             }
         }

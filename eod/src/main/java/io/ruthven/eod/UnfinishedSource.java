@@ -28,6 +28,10 @@ record UnfinishedSource(int source, LocalDate tradeDate) {
                 .filter(activity -> !activity.tradeDate().isBefore(summary.firstOpenDate()))
                 .sorted(SourceActivity.ARRIVAL_ORDER.reversed())
                 .collect(Collectors.groupingBy(SourceActivity::source));
+        LocalDate firstOpenDate = summary.firstOpenDate().equals(LocalDate.EPOCH)
+                        && !summary.sources().isEmpty()
+                ? summary.sources().get(0).tradeDate()
+                : summary.firstOpenDate();
         return Stream.concat(knownSources.stream(), totalsBySource.keySet().stream())
                 .distinct()
                 .sorted()
@@ -36,7 +40,7 @@ record UnfinishedSource(int source, LocalDate tradeDate) {
                         findFirstUnfinishedDate(
                                         totalsBySource.getOrDefault(source, List.of()),
                                         activitiesBySource.getOrDefault(source, List.of()))
-                                .orElse(summary.firstOpenDate())))
+                                .orElse(firstOpenDate)))
                 .toList();
     }
 
@@ -54,9 +58,9 @@ record UnfinishedSource(int source, LocalDate tradeDate) {
             List<SourceStatistics> totals, List<SourceActivity> newestFirst) {
         // An administrator may book a cancel or correction for a source that is down, so only a fill starts a date.
         LocalDate lastStartedDate = totals.stream()
-                .reduce((earlier, later) -> later.quantityTotal().signum() > 0 ? later : earlier)
+                .filter(total -> total.quantityTotal().signum() > 0)
                 .map(SourceStatistics::tradeDate)
-                .orElse(LocalDate.MAX);
+                .reduce(LocalDate.MIN, (earlier, later) -> later);
         List<SourceActivity> activities = newestFirst.stream()
                 .filter(activity -> !activity.tradeDate().isAfter(lastStartedDate))
                 .toList();

@@ -209,9 +209,6 @@ final class AdminCommandHandler {
     private void addCut(CreateCut request, @Nullable EndOfDay endOfDay) {
         String marksVersion = marks.resolveName(request.marksVersion());
         marks.recordUse(marksVersion);
-        if (endOfDay != null) {
-            marks.recordClose(marksVersion);
-        }
         cuts.releaseExpiredCuts(log.getTimestampMicros());
         cuts.putCut(describeRequest(log.getPosition(), request, marksVersion, endOfDay));
     }

@@ -4,7 +4,6 @@ import io.ruthven.cli.framework.ClientCommand;
 import io.ruthven.cli.framework.CsvFormatOptions;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
-import io.ruthven.cli.framework.UsageException;
 import io.ruthven.cli.query.ClusterReferences;
 import io.ruthven.client.ReferenceDataLoader;
 import io.ruthven.client.RuthvenClient;
@@ -13,7 +12,6 @@ import io.ruthven.eod.RetiredInstrumentFinder;
 import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.command.MarksChunk;
 import io.ruthven.protocol.command.MarksVersion;
-import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import java.nio.file.Path;
@@ -84,11 +82,6 @@ final class LoadMarksCommand extends ClientCommand {
                         .join());
         if (result.status() == Status.CONFLICT) {
             printMessage("marks version '" + versionName + "' cannot change; load " + file + " under a new name");
-        }
-        if (result.reason() == Reason.ORIGINAL_DATE_REQUIRED) {
-            throw new UsageException(
-                    file
-                            + " repeats most marks of an earlier end of day, and would replace later ones; pass --as-of with the time at which the marks were observed");
         }
         JsonObject details = new JsonObject()
                 .put("marks_version", versionName)

@@ -46,6 +46,8 @@ final class MarksDateCheck {
 
     private static final Pattern DATE_IN_NAME = Pattern.compile("(?<!\\d)(\\d{4})[-_.]?(\\d\\d)[-_.]?(\\d\\d)");
 
+    private static final Pattern UTC_TIME = Pattern.compile(".*:.*(Z|\\+00(:?00)?)");
+
     private record RowDate(LocalDate date, String location) {}
 
     /** The date that the cluster gives all marks of the version. */
@@ -176,10 +178,13 @@ final class MarksDateCheck {
         }
     }
 
-    /** Returns the date as it is written, also that of an ISO 8601 time. */
-    private static @Nullable LocalDate findDate(CsvField field) {
+    /** Returns the date as it is written, except that a time in UTC takes the market's offset from {@code asOf}. */
+    private @Nullable LocalDate findDate(CsvField field) {
         try {
             String text = field.getText();
+            if (asOf != null && UTC_TIME.matcher(text).matches()) {
+                return field.getInstant().atOffset(asOf.getOffset()).toLocalDate();
+            }
             return text.contains(":") ? LocalDate.parse(text.split("[ T]", 2)[0]) : field.getDate();
         } catch (CsvException | DateTimeParseException e) {
             return null;

@@ -62,7 +62,7 @@ final class BaselineTracker {
                 .map(SourceStatistics::tradeDate)
                 .filter(date -> !finalDates.contains(date))
                 .min(LocalDate::compareTo)
-                .orElse(LocalDate.MAX);
+                .orElse(tradeDate);
         for (SourceStatistics bookings : view.decodeSources()) {
             if (bookings.source() == FillId.BACK_OFFICE_SOURCE
                     && !bookings.tradeDate().isAfter(tradeDate)) {

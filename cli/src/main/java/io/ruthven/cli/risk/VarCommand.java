@@ -29,7 +29,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +83,7 @@ final class VarCommand extends BaseCommand {
         MarketDataFiles marketDataFiles = riskOptions.toMarketDataFiles();
         Cut cut = CutFile.readCut(cutFile);
         SplitHistory splits = splitsFile == null
-                ? findSplits(cut).withBookedAfterCut(fetchLaterSplits(cut))
+                ? addLaterSplits(findSplits(cut), cut)
                 : SplitHistory.readFile(splitsFile, marketDataFiles.options(), cut)
                         .withLaterPricesCovered();
         MarketData marketData = new MarketData(marketDataFiles, CutDates.of(cut).findLastPriceDate());
@@ -151,23 +150,23 @@ final class VarCommand extends BaseCommand {
         return SplitHistory.UNKNOWN;
     }
 
-    private List<SplitHistory.Entry> fetchLaterSplits(Cut cut) {
+    private SplitHistory addLaterSplits(SplitHistory splits, Cut cut) {
         if (!clientOptions.hasConfigFile()) {
-            return List.of();
+            return splits;
         }
         try {
             ClusterConfig config = clientOptions.loadConfig();
             try (RuthvenClient client = RuthvenClient.connect(
                     config, clientOptions.createSettings(config).withTimeout(LATER_SPLITS_TIMEOUT))) {
                 return isCutOfCluster(cut, client)
-                        ? SplitSidecar.selectLaterSplits(
-                                client.listSplits().join().value(), cut)
-                        : List.of();
+                        ? splits.withBookedAfterCut(SplitSidecar.selectLaterSplits(
+                                client.listSplits().join().value(), cut))
+                        : splits;
             }
         } catch (RuntimeException e) {
             printMessage("ruthven: cannot check the prices against the splits that were booked after the cut: "
                     + ErrorReporter.describeFailure(e));
-            return List.of();
+            return splits;
         }
     }
 

@@ -238,6 +238,29 @@ class UnfinishedSourceTest {
     }
 
     @Test
+    void laterDatedCancelDoesNotFinishASourceWithoutAnOpenFill() throws IOException {
+        runTradeDate(1);
+        applyCommands(
+                client,
+                new Cancel(
+                        new FillId(getDate(2), 9, "manual"),
+                        createSource9Fill(1, "unsent").id()));
+
+        assertThat(runTradeDate(2)).isEmpty();
+    }
+
+    @Test
+    void resendBesideNewFillsOutlastsItsLeader() throws IOException {
+        String rows = "trade_date,source,fill_id,account_id,instrument_id,quantity,price\n2026-03-01,9,a,1,1,1,1\n";
+        cluster.loadCsv("fills", rows + "2026-03-02,9,b,1,1,1,1\n").assertExitStatus(0);
+        cluster.loadCsv("fills", rows + "2026-03-02,9,c,1,1,1,1\n").assertExitStatus(0);
+        assertThat(runJob(2)).isEmpty();
+        restartCluster();
+
+        assertThat(runJob(2)).isEmpty();
+    }
+
+    @Test
     @Tag("known-issue")
     void keepsADateOpenForASourceThatHasNeverBooked() throws IOException {
         runTradeDate(1);

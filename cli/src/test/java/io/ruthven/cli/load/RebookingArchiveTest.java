@@ -104,10 +104,28 @@ class RebookingArchiveTest {
                 .containsAnyOf("that covers 2026-03-05", "end of day after 2026-03-04");
     }
 
+    @Test
+    void repeatedRestoresKeepTheArchiveOfAClosingBeforeTheBackup() throws IOException {
+        Path backup = directory.resolve("backup");
+        Path extract = directory.resolve("eod/2026-03-04");
+        loadFills("2026-03-02,9,sent,1,1,4,10,,,\n").assertExitStatus(0);
+        cluster.runJson("eod", "--trade-date=2026-03-03", "--output-directory", directory.resolve("eod/2026-03-03"));
+        loadFills("2026-03-04,9,sent,1,1,4,10,,,\n").assertExitStatus(0);
+        cluster.runJson("eod", "--trade-date=2026-03-04", "--output-directory", extract);
+        cluster.runJson("backup", "--output-directory", backup);
+        runEndOfDay("2026-03-04");
+
+        for (int run = 0; run < 2; run++) {
+            restoreBackup(backup);
+            runEndOfDay("2026-03-04");
+            assertThat(extract.resolve("fills-2026-03-02.csv.gz")).exists();
+        }
+    }
+
     private void restoreBackup(Path backup) throws IOException {
         cluster.getCluster().stop();
         Path dataDirectory = cluster.getCluster().getReplica(1).getDataDirectory();
-        Files.move(dataDirectory, directory.resolve("lost"));
+        Files.move(dataDirectory, Files.createTempDirectory(directory, "lost").resolve("replica"));
         cluster.runCommand("restore", backup, "--id=1", "--data-directory", dataDirectory)
                 .assertExitStatus(0);
         cluster.getCluster().start();

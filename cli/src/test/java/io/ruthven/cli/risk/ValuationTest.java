@@ -22,8 +22,6 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -96,20 +94,29 @@ class ValuationTest {
     }
 
     @Test
-    void undatedCorrectionOfAWholeCloseReplacesNoLaterMarks() {
-        loadCsv("instruments", "instrument_id,symbol,multiplier\n" + formatRows("ID,SID,1\n"));
-        String close = "instrument_id,mark\n" + formatRows("ID,ID\n");
-        loadCsv("marks", close + "1,100\n", "--marks-version=close");
-        runEndOfDay("2026-03-02").assertExitStatus(0);
-        loadCsv("marks", close + "1,102\n", "--marks-version=prompt-correction");
-        loadCsv("marks", "instrument_id,mark\n1,90\n" + formatRows("ID,ID.5\n"), "--marks-version=intraday");
+    void lateOpeningOfADateWithoutFillsIsNoProfit() throws IOException {
+        loadCsv("marks", "instrument_id,mark\n1,100\n", "--marks-version=close");
+        runEndOfDay("2026-03-03", "--confirm").assertExitStatus(0);
+        loadOpening();
+        loadFill("2026-03-04", "next");
 
-        CommandResult result = cluster.loadCsv("marks", close + "1,101\n", "--marks-version=corrected")
-                .assertExitStatus(2);
-        assertThat(result.out() + result.err()).contains("--as-of");
-        assertThat(getFirmFigure("profit")).isEqualTo("-1000");
-        loadCsv("marks", close + "1,101\n", "--marks-version=corrected", "--as-of=2026-03-02T21:00:00Z");
-        assertThat(getFirmFigure("profit")).isEqualTo("-1000");
+        assertThat(getRestatedProfit("2026-03-04")).isEqualTo("0");
+    }
+
+    @Test
+    void crashOfAShareKeepsItsFiguresIfTheClusterHasNoLaterSplit() {
+        loadCsv("marks", "instrument_id,mark\n1,50\n", "--marks-version=crash");
+        String model = "--model=" + cluster.writeCsv("model", "symbol,price_change\nACME,absolute\n");
+
+        assertThat(getFirmFigure("profit", model)).isEqualTo("-5000");
+        cluster.runJson(
+                "risk",
+                "watch",
+                model,
+                "--window=2",
+                "--count=1",
+                "--prices=" + directory.resolve("prices.csv"),
+                "--output-directory=" + directory.resolve("reports"));
     }
 
     @Test
@@ -175,6 +182,18 @@ class ValuationTest {
     }
 
     @Test
+    void rowInUtcHasTheDateOfTheMarketsOffset() {
+        loadCsv(
+                "marks",
+                "instrument_id,mark,timestamp\n1,100,2026-03-03T01:00:00Z\n",
+                "--marks-version=close",
+                "--as-of=2026-03-02T20:00:00-05:00");
+        loadSplit("2026-03-03", 2);
+
+        assertThat(getFirmFigure("profit")).isEqualTo("0");
+    }
+
+    @Test
     void openingOfADateThatClosesAfterTheCutIsNoProfit() {
         loadFill("2026-03-03", "next");
         loadFill("2026-03-02", "late");
@@ -192,15 +211,8 @@ class ValuationTest {
         endFirstDate();
         loadCsv("positions", "account_id,instrument_id,quantity,cash\n2,1,100,-6000\n", "--trade-date=2026-03-02");
         loadFill("2026-03-03", "next");
-        String output = "--output-directory=" + directory.resolve("next");
-        cluster.runJson("eod", "--trade-date=2026-03-03", output);
-        cluster.runJson("eod", "--trade-date=2026-03-03", output, "--restate");
-        Files.copy(directory.resolve("next/positions.cut"), directory.resolve("book.cut"));
 
-        assertThat(runReport("--eod=" + directory.resolve("eod"))
-                        .at("/firm/profit_since_eod")
-                        .asString())
-                .isEqualTo("0");
+        assertThat(getRestatedProfit("2026-03-03")).isEqualTo("0");
     }
 
     @Test
@@ -442,11 +454,15 @@ class ValuationTest {
                 "--exchange-rates=" + cluster.writeCsv("rates", "from,to,fx\nEUR,USD,1.1\n"));
     }
 
-    /** Formats one row for each of the instruments 2 to 11. */
-    private static String formatRows(String format) {
-        return IntStream.rangeClosed(2, 11)
-                .mapToObj(id -> format.replace("ID", Integer.toString(id)))
-                .collect(Collectors.joining());
+    /** Ends and restates {@code date}, and returns the day's profit of the restated cut. */
+    private String getRestatedProfit(String date) throws IOException {
+        String nextOption = "--output-directory=" + directory.resolve("next");
+        cluster.runJson("eod", "--trade-date=" + date, nextOption);
+        cluster.runJson("eod", "--trade-date=" + date, nextOption, "--restate");
+        Files.copy(directory.resolve("next/positions.cut"), directory.resolve("book.cut"));
+        return runReport("--eod=" + directory.resolve("eod"))
+                .at("/firm/profit_since_eod")
+                .asString();
     }
 
     private void endFirstDate() {

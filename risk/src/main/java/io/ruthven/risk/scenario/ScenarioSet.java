@@ -35,6 +35,7 @@ public final class ScenarioSet {
     private final ColumnResolver resolver;
     private final CutDates cutDates;
     private final boolean areLaterSplitsKnown;
+    private final boolean areLaterBookingsKnown;
     private final Map<Integer, List<SplitHistory.Entry>> laterSplitsByColumn = new HashMap<>();
     private final ScenarioDates dates;
     private final Map<SeriesKey, Series> seriesCache;
@@ -58,9 +59,11 @@ public final class ScenarioSet {
         this.marketData = marketData;
         this.cutDates = cutDates;
         areLaterSplitsKnown = splits.coversLaterPrices();
+        areLaterBookingsKnown = splits.bookedAfterCut() != null;
         resolver = new ColumnResolver(marketData, instruments, splits, retired);
         Map<Integer, List<SplitHistory.Entry>> laterSplits =
-                splits.bookedAfterCut().stream().collect(Collectors.groupingBy(SplitHistory.Entry::instrumentId));
+                Objects.requireNonNullElse(splits.bookedAfterCut(), List.<SplitHistory.Entry>of()).stream()
+                        .collect(Collectors.groupingBy(SplitHistory.Entry::instrumentId));
         for (Instrument instrument : instruments) {
             attributeLaterSplits(instrument, laterSplits.getOrDefault(instrument.id(), List.of()));
         }
@@ -197,11 +200,12 @@ public final class ScenarioSet {
         }
     }
 
-    /** A small jump counts only if it starts at the mark and exceeds every other daily change. */
+    /** Without the cluster's later splits, a small jump counts if it starts at the mark and exceeds every other daily change. */
     private boolean precedesJump(Holding holding) {
         double distance = computeMarkDistance(holding, dates.getLastDate());
         return distance >= MAX_RELATED_MARK_DISTANCE
-                || (distance >= MIN_SPLIT_JUMP
+                || (!areLaterBookingsKnown
+                        && distance >= MIN_SPLIT_JUMP
                         && computeMarkDistance(holding, dates.getPreviousDate()) <= CLOSE_TOLERANCE
                         && distance > readSteps(holding.key()).computeMaxEarlierReturn());
     }
@@ -224,7 +228,7 @@ public final class ScenarioSet {
      * A price file that is newer than the cut may be adjusted for a split that the cut lacks, which scales its differences.
      * Only the mark can exclude that: it must be one of the last two closes or, if the file ends on the cut's date, within a daily move of them.
      * A list of splits that is stated to be complete is doubted only for a large difference, and so is a file that ends earlier
-     * if {@code isShare} and no later split is listed: a derivative's mark can be that far from its last close.
+     * if {@code isShare} and nothing is known of later splits: a derivative's mark can be that far from its last close.
      */
     private void requireCutUnits(SeriesKey key, BigDecimal mark, boolean isShare) {
         boolean needsClose = laterSplitsByColumn.containsKey(key.columnIndex())
@@ -233,7 +237,8 @@ public final class ScenarioSet {
                 Objects.requireNonNullElse(cutDates.openDates().floor(cutDates.utcDate()), cutDates.utcDate());
         boolean endsEarlier = !needsClose && !marketData.prices.hasRowAfter(lastTradeDate.minusDays(1));
         if ((!needsClose && !key.model().proxy().isEmpty())
-                || (endsEarlier && (!isShare || mark.signum() <= 0 || computeLaterRatio(key) != 1))) {
+                || (endsEarlier
+                        && (areLaterBookingsKnown || !isShare || mark.signum() <= 0 || computeLaterRatio(key) != 1))) {
             return;
         }
         PriceSteps steps = readSteps(key);

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The splits that were booked at or below a cut's position. Cut format 1 has no section for them, so a file beside the
@@ -35,7 +36,7 @@ import java.util.stream.Collectors;
  * @param unlistedIds the instruments that may have a split of state machine version 1 that {@code entries} lacks
  * @param retiredSymbols by ID, the instruments of {@code entries} that are retired; a symbol that is not known is empty
  * @param coversLaterPrices whether {@code entries} also has every split between the cut and the last row of the prices
- * @param bookedAfterCut splits that the cut lacks. They convert nothing, since a price file may precede them, but put it in doubt
+ * @param bookedAfterCut null if the cluster was not asked. They convert nothing, since a price file may precede them, but put it in doubt
  */
 public record SplitHistory(
         boolean isKnown,
@@ -43,7 +44,7 @@ public record SplitHistory(
         Set<Integer> unlistedIds,
         Map<Integer, String> retiredSymbols,
         boolean coversLaterPrices,
-        List<Entry> bookedAfterCut) {
+        @Nullable List<Entry> bookedAfterCut) {
     public static final SplitHistory UNKNOWN = new SplitHistory(false, List.of());
     public static final SplitHistory EMPTY = new SplitHistory(true, List.of());
 
@@ -79,7 +80,7 @@ public record SplitHistory(
 
     public SplitHistory(
             boolean isKnown, List<Entry> entries, Set<Integer> unlistedIds, Map<Integer, String> retiredSymbols) {
-        this(isKnown, entries, unlistedIds, retiredSymbols, false, List.of());
+        this(isKnown, entries, unlistedIds, retiredSymbols, false, null);
     }
 
     /** Returns this history with the statement that it lacks no split after the cut. */

@@ -14,8 +14,9 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 
 /** Remembers the last duplicate of each trade date and source, so that an end of day sees a source that is resending. */
 final class ResendTracker {
@@ -89,25 +90,35 @@ final class ResendTracker {
         return resendCount > polledResendCount;
     }
 
-    /** Returns the last duplicate of each source whose last activity in {@code state} precedes it and has another date. */
+    /** Returns the duplicates that {@code state} lacks, for each source of which one has another date than its last activity there. */
     List<Resend> pollDateChanges(StateMachine state) {
         polledResendCount = resendCount;
         LedgerSummary summary = state.getSummary();
-        Map<Integer, SourceActivity> logged = SourceActivity.selectLatestBySource(
-                SourceActivity.listActivities(summary, state.getSources().getResends()));
-        List<Resend> resends = listResends(summary.firstOpenDate());
-        Map<Integer, SourceActivity> latest = SourceActivity.selectLatestBySource(
-                Stream.concat(logged.values().stream(), resends.stream().map(SourceActivity::of))
-                        .toList());
-        return resends.stream()
-                .filter(resend -> {
-                    SourceActivity previous = logged.get(resend.source());
-                    return resend.source() != FillId.BACK_OFFICE_SOURCE
-                            && previous != null
-                            && !previous.tradeDate().equals(resend.tradeDate())
-                            && SourceActivity.of(resend).equals(latest.get(resend.source()));
-                })
+        List<SourceActivity> logged =
+                SourceActivity.listActivities(summary, state.getSources().getResends());
+        Map<Integer, List<SourceActivity>> loggedBySource =
+                logged.stream().collect(Collectors.groupingBy(SourceActivity::source));
+        List<Resend> unlogged = listResends(summary.firstOpenDate()).stream()
+                .filter(resend -> resend.source() != FillId.BACK_OFFICE_SOURCE
+                        && followsItsDate(resend, loggedBySource.getOrDefault(resend.source(), List.of())))
                 .toList();
+        Map<Integer, SourceActivity> latest = SourceActivity.selectLatestBySource(logged);
+        Set<Integer> changedSources = unlogged.stream()
+                .filter(resend -> !latest.getOrDefault(resend.source(), SourceActivity.of(resend))
+                        .tradeDate()
+                        .equals(resend.tradeDate()))
+                .map(Resend::source)
+                .collect(Collectors.toSet());
+        return unlogged.stream()
+                .filter(resend -> changedSources.contains(resend.source()))
+                .toList();
+    }
+
+    /** Returns whether {@code resend} follows all {@code activities} of its trade date. */
+    private static boolean followsItsDate(Resend resend, List<SourceActivity> activities) {
+        return activities.stream()
+                .filter(activity -> activity.tradeDate().equals(resend.tradeDate()))
+                .allMatch(activity -> SourceActivity.ARRIVAL_ORDER.compare(activity, SourceActivity.of(resend)) < 0);
     }
 
     private void recordCommand(PreparedBatch batch, int index, long position) {

@@ -56,7 +56,6 @@ public final class MarksCatalog {
 
     private PersistentMap<Integer, RestoreMarks> restoredFragments = new PersistentMap<>();
     private MarksUploads uploads = MarksUploads.EMPTY;
-    private CloseSamples closes = CloseSamples.EMPTY;
     private LiveVersion live = new LiveVersion("", Long.MIN_VALUE, 0);
     private StoredCatalog stored = new StoredCatalog();
 
@@ -142,16 +141,7 @@ public final class MarksCatalog {
                 && base.contents().mergeRates(commit.exchangeRates()).size() > CommitMarks.MAX_EXCHANGE_RATE_COUNT) {
             return Result.ofRejected(Reason.TOO_MANY_EXCHANGE_RATES);
         }
-        MarksVersion marks = uploads.assembleVersion(commit);
-        if (marks == null) {
-            return Result.ofRejected(Reason.MARKS_INCOMPLETE);
-        }
-        LoadedVersion current = loadedVersions.get(live.name());
-        return command.asOf() == null
-                        && current != null
-                        && closes.isRepeatedBy(marks, current.contents().getLoadedMarks())
-                ? Result.ofRejected(Reason.ORIGINAL_DATE_REQUIRED)
-                : null;
+        return uploads.assembleVersion(commit) == null ? Result.ofRejected(Reason.MARKS_INCOMPLETE) : null;
     }
 
     /** Returns why a command cannot use the version {@code name}, which is not loaded. */
@@ -182,14 +172,6 @@ public final class MarksCatalog {
         LoadedVersion base = loadedVersions.get(command.baseVersion());
         recordUse(command.baseVersion());
         loadVersion(base == null ? changes : base.contents().withChanges(changes, reference), log.getPosition());
-    }
-
-    /** Records that an end of day has the version {@code name}. */
-    public void recordClose(String name) {
-        LoadedVersion version = loadedVersions.get(name);
-        if (version != null && log.getVersion() >= 3) {
-            closes = closes.withClose(version.contents().getLoadedMarks());
-        }
     }
 
     /** Defers the unloading of a version. */
@@ -288,7 +270,6 @@ public final class MarksCatalog {
         copy.version1Commands = version1Commands;
         copy.restoredFragments = restoredFragments;
         copy.uploads = uploads;
-        copy.closes = closes;
         copy.live = live;
         copy.stored = stored;
         return copy;
@@ -308,9 +289,6 @@ public final class MarksCatalog {
             writer.writeList(restoredFragments.values(), RestoreMarks::encodeBody);
         }
         uploads.encode(writer);
-        if (log.getVersion() >= 3) {
-            closes.encode(writer);
-        }
     }
 
     static MarksCatalog decode(ByteReader reader, LogState log) {
@@ -326,9 +304,6 @@ public final class MarksCatalog {
                     reader, () -> catalog.restoreFragment((RestoreMarks) CommandType.RESTORE_MARKS.decodeBody(reader)));
         }
         catalog.uploads = MarksUploads.decode(reader);
-        if (log.getVersion() >= 3) {
-            catalog.closes = CloseSamples.decode(reader);
-        }
         return catalog;
     }
 
