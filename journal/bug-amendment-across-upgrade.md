@@ -16,3 +16,6 @@ lookup, and other revisions use an unpaced cursor. Test: `chainThatVersion2Corre
 
 **Cost.** At most one history read per revision on the sequencer, at the first amendment of such a chain after the upgrade, and only if it is
 cancelled or its source has a later date. `bug-dates-of-earlier-versions.md` covers the dates that the earlier version itself recorded wrongly.
+
+**Not fixed.** A model tester sent 20,000 irregular amendments of such chains directly after an upgrade, and saw 5 elections. The remaining scans are not
+preloaded. Expected failure: `StateKnownIssuesTest.amendmentOfAFillThatVersion2CancelledScansNoHistory`.

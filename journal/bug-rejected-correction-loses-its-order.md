@@ -16,6 +16,10 @@ rejection was not recorded. Repairing the name in a partial cancel and reloading
 record each. Test: `amendmentCountsFromTheRejectionOfItsPlaceholder`. A row that never reaches the log, such as an unbooked FIX report, still counts from its
 first logged attempt.
 
+**A regression of that fix**, found by the same tester. A partial cancel of a closed date leaves no record, but the next day's correction did, so rebooking
+the file twice removed the fill. A rebooked amendment now precedes those of later dates. Not recording `original_date_closed` would instead forget a
+cancel that precedes a pending correction. Test: `RebookedTradeTest.rebookedAmendmentPrecedesALaterDatedOneThatWasRejectedFirst`.
+
 **Not fixed.** Another model tester showed that a rejected cancel also fixes the order of a different cancel with its identity, which is then
 `original_mismatch` until it gets a new ID. I did not key the rejection by contents: reloading a file after repairing a typo in a partial cancel
 sends the same commands, and would then remove the corrected fill silently. Expected failure:

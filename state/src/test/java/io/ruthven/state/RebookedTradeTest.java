@@ -86,6 +86,25 @@ class RebookedTradeTest {
         state.requireRejected(createOpening(2), Reason.ROW_HAS_BALANCE);
     }
 
+    /** The first load of a file logs only its rows of open dates. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rebookedAmendmentPrecedesALaterDatedOneThatWasRejectedFirst(boolean isCancelRebooked) {
+        FillId rebookedId = createId("late-20260302:E2");
+        FillId laterId = createId("E3");
+        state.closeDatesBefore(0);
+        state.requireRejected(
+                createHalfAmendment(!isCancelRebooked, laterId, createId(-1, "E1")), Reason.ORIGINAL_DATE_CLOSED);
+        List<Command> file = List.of(
+                FILL,
+                createHalfAmendment(isCancelRebooked, rebookedId, FILL.id()),
+                createHalfAmendment(!isCancelRebooked, laterId, FILL.id()));
+        file.forEach(state::applyCommand);
+        file.forEach(state::applyCommand);
+        assertThat(state.getRows())
+                .containsExactly(isCancelRebooked ? createRow(STOCK, "2", "-2") : createRow(STOCK, "0", "0"));
+    }
+
     @Test
     void correctionLosesToASiblingWithAHigherOriginalId() {
         state.requireApplied(
@@ -118,6 +137,12 @@ class RebookedTradeTest {
         commands.add(createOpening(2));
         Collections.shuffle(commands, random);
         return commands;
+    }
+
+    private static Command createHalfAmendment(boolean isCancel, FillId id, FillId originalId) {
+        return isCancel
+                ? new Cancel(id, originalId, 0, 0, false, BigDecimal.valueOf(2))
+                : new Correction(id, originalId, createExecution(1, 2));
     }
 
     private static Execution createExecution(int accountId, int quantity) {

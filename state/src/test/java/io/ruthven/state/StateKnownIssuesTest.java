@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.protocol.command.Cancel;
+import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Group;
@@ -81,6 +82,39 @@ class StateKnownIssuesTest {
         assertThatThrownBy(() -> assertThat(recordCount.get()).isLessThan(50))
                 .isInstanceOf(AssertionError.class)
                 .hasMessageFindingMatch("100\\d");
+    }
+
+    /** The sequencer sends no heartbeat during the scans of a log entry. */
+    @Test
+    void amendmentOfAFillThatVersion2CancelledScansNoHistory() {
+        StateFixture state = new StateFixture(2);
+        state.requireApplied(
+                createFill("a", "100", "0"),
+                new Cancel(createId(1, "x"), createId("a")),
+                new Genesis(new UUID(1, 2), 0, 3));
+        AtomicInteger recordCount = state.countScannedRecords();
+
+        state.requireApplied(createCorrection("c", "a", "70", "0"));
+
+        assertThatThrownBy(() -> assertThat(recordCount).hasValue(0))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("AtomicInteger(3)");
+    }
+
+    @Test
+    void groupedCancelOfAClosedDateMatchesTheCorrectionBeforeIt() {
+        StateFixture state = new StateFixture();
+        Fill fill = createFill(createId(1, "a"), STOCK, "100", "0");
+        state.requireApplied(Group.of(
+                new Correction(
+                        createId("c"), fill.id(), createFill("c", "50", "0").execution()),
+                new Cancel(createId("x"), fill.id(), 0, 0, false, BigDecimal.valueOf(50))));
+        state.closeDatesBefore(1);
+        state.requireApplied(fill);
+
+        assertThatThrownBy(() -> assertThat(state.getNonZeroRows()).isEmpty())
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("quantity=50");
     }
 
     @Test

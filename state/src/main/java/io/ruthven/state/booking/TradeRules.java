@@ -314,6 +314,14 @@ final class TradeRules {
 
     /** Compares the positions at which the two were first logged, and then their indexes in a group. */
     private boolean isLoggedBefore(Correction correction, Amendment cancel) {
+        int correctionEpochDay = context.getOriginalEpochDay(correction.id());
+        int cancelEpochDay = context.getOriginalEpochDay(cancel.id());
+        boolean isEitherRebooked = correctionEpochDay < correction.id().getEpochDay()
+                || cancelEpochDay < cancel.id().getEpochDay();
+        if (isEitherRebooked && correctionEpochDay != cancelEpochDay) {
+            // The attempts under a closed date are not recorded.
+            return correctionEpochDay < cancelEpochDay;
+        }
         long correctionPosition = findFirstPosition(correction.id());
         long cancelPosition = findFirstPosition(cancel.id());
         if (correctionPosition != cancelPosition) {
