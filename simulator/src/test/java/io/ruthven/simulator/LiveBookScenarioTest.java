@@ -64,6 +64,7 @@ class LiveBookScenarioTest extends ThreeReplicaFixture implements LiveBook.Liste
             assertThat(duringFaults).isDone();
             if (book.getVerifiedPosition() < position) {
                 // A book that is still behind downloads a cut. It must catch up, and then verify the next one.
+                assertThat(book.getPosition()).isLessThan(position);
                 cluster.runFor(Duration.ofSeconds(1));
                 position = cluster.awaitResult(book.createCut("caught-up-" + round, ""))
                         .getPosition();
