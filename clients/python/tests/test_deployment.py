@@ -5,6 +5,7 @@ import os
 import socket
 import subprocess
 import sys
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from threading import Event, Thread
@@ -14,6 +15,7 @@ import pytest
 from local_cluster import LocalCluster, start_cluster
 
 from ruthven import Client, UnavailableError
+from ruthven._transport import Transport
 
 
 @pytest.fixture(scope="module")
@@ -136,3 +138,19 @@ def test_refuses_a_revoked_replica(tmp_path: Path) -> None:
         cluster.run_command("credential", "revoke", "replica-1")
         with Client(cluster.config_file, timeout=5) as client, pytest.raises(UnavailableError, match="revoked"):
             client.create_cut()
+
+
+def test_attempt_that_the_deadline_ends_hides_no_earlier_cause(
+    cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    errors = [ConnectionRefusedError("first cause")]
+
+    def fail_attempt(_self: Transport, _url: str, _body: object, timeout_s: float) -> None:
+        if errors:
+            raise errors.pop()
+        time.sleep(timeout_s)
+        raise TimeoutError
+
+    monkeypatch.setattr(Transport, "_send_attempt", fail_attempt)
+    with Client(cluster.config_file, timeout=0.9) as client, pytest.raises(UnavailableError, match="first cause"):
+        client.create_cut()

@@ -55,7 +55,10 @@ class Transport:
             try:
                 return parse_response(self._send_attempt(url, body, min(attempt_timeout_s, remaining_s)))
             except (OSError, HTTPException, json.JSONDecodeError, UnavailableError, CorruptCutError) as error:
-                failures[self.config.addresses[self.replica_index]] = error
+                address = self.config.addresses[self.replica_index]
+                # An attempt that the deadline has shortened says nothing about the replica.
+                if not (isinstance(error, TimeoutError) and remaining_s < attempt_timeout_s and address in failures):
+                    failures[address] = error
                 if isinstance(error, TimeoutError):
                     # Doubling lets a request that is slow on every replica finish.
                     attempt_timeout_s *= 2
