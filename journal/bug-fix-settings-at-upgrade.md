@@ -9,6 +9,7 @@ before then, or that has PossResend, should be a duplicate. If its ID is not boo
 Lookups under likely old recipes miss the others.
 
 **Wrong guess.** A booked resend does not confirm `RuthvenTradeDateZone`, as a model tester noted. Reports without tag 75 are now always checked.
+Another showed that it does not confirm `RuthvenExecIdLength` for longer ExecIDs, and that only the reports which the old release left unbooked may skip the check.
 
 **Still open.** A PossDup resend that the venue's clock does not place before the last booking, such as one from the same second, looks like a missed report.
 A margin would leave reports unbooked in every upgrade at a busy venue. Test: `resendFromTheLastSecondBeforeAnUpgradeWithOtherIdSettingsIsNotBookedAgain`.

@@ -92,7 +92,7 @@ public final class GatewayStore {
                             + " of this store; check --config or, after a restore, start the gateway before the replay");
         }
         ReportBooker booker = new ReportBooker(settings, cluster, new NameCache(settings, cluster));
-        booker.enableReplayMode(unbooked.readReports());
+        booker.enableReplayMode();
         Function<List<StoredReport>, ReportBooker.Remainder> book = reports -> {
             ReportBooker.Remainder remainder = booker.bookReports(listMessages(reports));
             writeReplayHistory(cluster.getHistoryToken());

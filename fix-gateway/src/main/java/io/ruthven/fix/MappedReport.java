@@ -13,9 +13,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param candidates the command with the report's own Side code, then for an amendment those with the other codes
  * @param aliasCheck that of the first candidate, or null if the ID has no Side code
+ * @param isUnbooked whether the only candidate is a placeholder, which must never apply
  */
 record MappedReport(
-        String message, List<Command> candidates, @Nullable AliasCheck aliasCheck) {
+        String message, List<Command> candidates, @Nullable AliasCheck aliasCheck, boolean isUnbooked) {
     static List<? extends Booking> listMembers(Command command) {
         return command instanceof Group group ? group.members() : List.of((Booking) command);
     }

@@ -35,8 +35,15 @@ final class ReportBooker {
     /** The reports of a batch that have had no effect. */
     record Remainder(List<StoredReport> unbooked, List<StoredReport> pending) {}
 
-    /** With {@code needsAliasCheck}, an older form of {@code command} would book its fill again. */
-    private record ResolvedReport(String message, Command command, boolean needsAliasCheck) {}
+    private enum Handling {
+        NORMAL,
+        /** An older form of the command would book its fill again. */
+        NEEDS_ALIAS_CHECK,
+        /** The report is unbooked already, and the command only records its position. */
+        UNBOOKED
+    }
+
+    private record ResolvedReport(String message, Command command, Handling handling) {}
 
     private record Submission(ResolvedReport report, CompletableFuture<Result> result) {}
 
@@ -68,9 +75,8 @@ final class ReportBooker {
         exchanges = new ExchangeRegistry(settings);
     }
 
-    /** Prepares the replay of {@code unbooked}. Each wait then ends with an exception after the client's timeout. */
-    void enableReplayMode(List<StoredReport> unbooked) {
-        upgradeGuard.exemptReports(unbooked);
+    /** Ends each wait with an exception after the client's timeout. */
+    void enableReplayMode() {
         isReplay = true;
     }
 
@@ -96,8 +102,9 @@ final class ReportBooker {
             remainder.unbooked().clear();
             reports = mapReports(messages, remainder.unbooked());
         }
-        skippedCount.addAndGet(
-                messages.size() - (long) reports.size() - remainder.unbooked().size());
+        skippedCount.addAndGet(messages.size()
+                - reports.stream().filter(report -> !report.isUnbooked()).count()
+                - remainder.unbooked().size());
         exchanges.persistChanges();
         for (int start = 0; start < reports.size(); ) {
             List<MappedReport> chunk = reports.subList(start, findChunkEnd(reports, start));
@@ -135,17 +142,24 @@ final class ReportBooker {
         for (int index = 0; index < chunk.size(); index++) {
             MappedReport report = chunk.get(index);
             Command command = commands.get(index);
-            Optional<String> refusal =
-                    resolver.findMismatch(report, command).or(() -> upgradeGuard.findRefusal(report));
-            if (refusal.isPresent()) {
-                refused.add(new StoredReport(report.message(), refusal.get()));
+            Optional<String> refusal = report.isUnbooked()
+                    ? Optional.empty()
+                    : resolver.findMismatch(report, command).or(() -> upgradeGuard.findRefusal(report));
+            refusal.ifPresent(reason -> refused.add(new StoredReport(report.message(), reason)));
+            if (report.isUnbooked() || refusal.isPresent()) {
+                if (report.getStatedBooking() instanceof Amendment) {
+                    resolved.add(
+                            new ResolvedReport(report.message(), createRejectedAttempt(command), Handling.UNBOOKED));
+                }
             } else if (resolver.awaitsGroup(command)) {
-                resolved.add(new ResolvedReport(report.message(), createRejectedAttempt(command), false));
+                resolved.add(new ResolvedReport(report.message(), createRejectedAttempt(command), Handling.NORMAL));
             } else {
                 resolved.add(new ResolvedReport(
                         report.message(),
                         report.addAliasCheck(command),
-                        aliasedIds.contains(report.getStatedBooking().id())));
+                        aliasedIds.contains(report.getStatedBooking().id())
+                                ? Handling.NEEDS_ALIAS_CHECK
+                                : Handling.NORMAL));
             }
         }
         remainder.unbooked().addAll(refused);
@@ -153,7 +167,7 @@ final class ReportBooker {
     }
 
     /**
-     * Repeats a leg, so that the cluster rejects the amendment. It still records when the amendment was first sent, which
+     * Repeats a member, so that the cluster rejects the amendment. It still records when the amendment was first sent, which
      * keeps a partial cancel from matching a later correction, and it names a closed date.
      */
     private static Group createRejectedAttempt(Command amendment) {
@@ -166,9 +180,10 @@ final class ReportBooker {
         maxVersion = Integer.MAX_VALUE;
         List<ResolvedReport> unsent = new ArrayList<>();
         for (ResolvedReport report : reports) {
-            Command command =
-                    report.needsAliasCheck() ? report.command() : downgradeCommand(report.command(), maxVersion);
-            unsent.add(new ResolvedReport(report.message(), command, report.needsAliasCheck()));
+            Command command = report.handling() == Handling.NEEDS_ALIAS_CHECK
+                    ? report.command()
+                    : downgradeCommand(report.command(), maxVersion);
+            unsent.add(new ResolvedReport(report.message(), command, report.handling()));
             // A command that the cluster's version lacks is submitted again in an older form, before any later one.
             if (command.getMinVersion() > acceptedVersion) {
                 awaitResults(submitReports(unsent), remainder);
@@ -229,7 +244,7 @@ final class ReportBooker {
         }
     }
 
-    /** Returns the reports that change a position, and adds those that cannot be mapped to {@code unmapped}. */
+    /** Returns the reports that change a position, and adds those that cannot be mapped to {@code unmapped}. An unmapped amendment is also returned, as a placeholder. */
     private List<MappedReport> mapReports(List<String> messages, List<StoredReport> unmapped) {
         ReportMapper mapper = new ReportMapper(settings, names.getNames(), exchanges);
         List<MappedReport> reports = new ArrayList<>(messages.size());
@@ -238,6 +253,9 @@ final class ReportBooker {
                 mapper.mapReport(message).ifPresent(reports::add);
             } catch (UnbookableReportException e) {
                 unmapped.add(new StoredReport(message, String.valueOf(e.getMessage())));
+                if (e.placeholders != null) {
+                    reports.add(new MappedReport(message, List.of(e.placeholders), null, true));
+                }
             }
         }
         return reports;
@@ -274,17 +292,20 @@ final class ReportBooker {
     /** Returns false if a retry can still decide the outcome. */
     private boolean tryCountResult(Submission submission, Remainder remainder) {
         Result result = Futures.awaitResult(submission.result());
+        if (submission.report().handling() == Handling.UNBOOKED) {
+            return isFinal(result);
+        }
         if (result.isSuccess()) {
             acceptedVersion =
                     Math.max(acceptedVersion, submission.report().command().getMinVersion());
         }
-        result = submission.report().needsAliasCheck() && lacksVersion(result)
+        result = submission.report().handling() == Handling.NEEDS_ALIAS_CHECK && lacksVersion(result)
                 ? Result.ofRejected(Reason.AMBIGUOUS_ALIAS)
                 : resubmitOlderForms(submission.report().command(), result);
         if (result.isSuccess()) {
             identityGuard.recordSettings();
         }
-        if (result.status() == Status.UNKNOWN && result.reason() != Reason.DATE_CLOSED) {
+        if (!isFinal(result)) {
             return false;
         }
         ResolvedReport report = submission.report();
@@ -309,6 +330,10 @@ final class ReportBooker {
         maxVersion = command.getMinVersion() - 1;
         Command olderForm = downgradeCommand(command, command.getMinVersion() - 1);
         return resubmitOlderForms(olderForm, Futures.awaitResult(cluster.submit(olderForm)));
+    }
+
+    private static boolean isFinal(Result result) {
+        return result.status() != Status.UNKNOWN || result.reason() == Reason.DATE_CLOSED;
     }
 
     private static boolean lacksVersion(Result result) {

@@ -188,14 +188,38 @@ final class ReportMapper {
         }
         boolean isGroup = isSpread && settings.multilegMode == MultilegMode.GROUP;
         LocalDate tradeDate = getTradeDate(body);
-        List<Command> candidates = new ArrayList<>(1);
-        for (IdSides sides : listIdSides(action, body)) {
-            candidates.add(
-                    isGroup
-                            ? mapLegs(action, body, tradeDate, sides)
-                            : createTrade(action, new TradeFields(body, body, 0, tradeDate), sides));
+        try {
+            List<Command> candidates = new ArrayList<>(1);
+            for (IdSides sides : listIdSides(action, body)) {
+                candidates.add(
+                        isGroup
+                                ? mapLegs(action, body, tradeDate, sides)
+                                : createTrade(action, new TradeFields(body, body, 0, tradeDate), sides));
+            }
+            return Optional.of(new MappedReport(message, candidates, createAliasCheck(action, body, isCopy), false));
+        } catch (UnbookableReportException e) {
+            e.placeholders = action == Action.FILL ? null : createPlaceholders(action, body, tradeDate, isGroup);
+            throw e;
         }
-        return Optional.of(new MappedReport(message, candidates, createAliasCheck(action, body, isCopy)));
+    }
+
+    private @Nullable Group createPlaceholders(Action action, FieldList body, LocalDate tradeDate, boolean isGroup) {
+        try {
+            List<Cancel> cancels = new ArrayList<>();
+            for (FieldList terms : isGroup ? body.getGroup(Tags.NO_LEGS, Tags.LEG_SYMBOL) : List.of(body)) {
+                TradeFields trade = new TradeFields(body, terms, isGroup ? cancels.size() + 1 : 0, tradeDate);
+                cancels.add(new Cancel(
+                        createId(trade, tradeDate, getExecutionId(action, body), ""),
+                        createId(trade, tradeDate, shortenId(body.getText(Tags.EXEC_REF_ID)), ""),
+                        0,
+                        0,
+                        false,
+                        BigDecimal.ONE));
+            }
+            return new Group(cancels);
+        } catch (UnbookableReportException | InvalidCommandException e) {
+            return null;
+        }
     }
 
     /** Returns the codes with the direction of the report's Side, or none if the ID has no such code. */

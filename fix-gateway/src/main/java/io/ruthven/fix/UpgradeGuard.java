@@ -4,6 +4,8 @@ import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -15,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class UpgradeGuard {
     private static final String PROBLEM = "may be booked by the previous release under other ID settings";
 
+    /** The key of the IDs of the reports that the previous release left unbooked. */
+    private static final String UNBOOKED = "unbooked";
+
     private final Cluster cluster;
     private final boolean derivesTradeDates;
 
@@ -32,16 +38,19 @@ final class UpgradeGuard {
     private final PropertiesFile file;
 
     private final Map<String, String> lastTimesByDate;
-    private final Set<String> exemptMessages = new HashSet<>();
+    private final Set<String> exemptReportIds;
 
-    /** The MultiLegReportingType of each report from before the upgrade whose ID is booked. */
+    /** The MultiLegReportingType and ExecID length of each report from before the upgrade whose ID is booked. */
     private final Set<String> verifiedTypes = new HashSet<>();
 
     UpgradeGuard(GatewaySettings settings, Cluster cluster) {
         this.cluster = cluster;
         derivesTradeDates = settings.tradeDateZone.isPresent();
         file = getFile(settings);
-        lastTimesByDate = file.readEntries();
+        lastTimesByDate = new HashMap<>(file.readEntries());
+        exemptReportIds =
+                Set.copyOf(List.of(lastTimesByDate.getOrDefault(UNBOOKED, "").split(",", -1)));
+        lastTimesByDate.remove(UNBOOKED);
     }
 
     /** Runs when a store without recorded ID settings is opened. */
@@ -51,33 +60,38 @@ final class UpgradeGuard {
             cluster.fetchStatistics(settings.source)
                     .forEach(statistics -> entries.put(
                             statistics.tradeDate().toString(), Long.toString(statistics.lastTimestampMicros())));
+            try {
+                entries.put(
+                        UNBOOKED,
+                        new GatewayStore(settings)
+                                .listUnbooked().stream()
+                                        .map(StoredReport::getId)
+                                        .collect(Collectors.joining(",")));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
             getFile(settings).writeEntries(entries);
         }
-    }
-
-    /** Exempts the reports that are unbooked for another reason, which no release has booked. */
-    void exemptReports(List<StoredReport> unbooked) {
-        unbooked.stream()
-                .filter(report -> !report.reason().startsWith(PROBLEM))
-                .forEach(report -> exemptMessages.add(report.message()));
     }
 
     Optional<String> findRefusal(MappedReport report) {
         FillId id = report.getStatedBooking().id();
         String lastTime = findLastTime(id.tradeDate());
-        if (lastTime == null
-                || !(report.getStatedBooking() instanceof Fill)
-                || exemptMessages.contains(report.message())) {
+        if (lastTime == null || !(report.getStatedBooking() instanceof Fill)) {
             return Optional.empty();
         }
         FieldList wrapper = FieldList.parse(report.message());
         FieldList body = ReportMapper.unwrapMessage(wrapper);
-        String reportingType = body.findText(Tags.MULTI_LEG_REPORTING_TYPE);
+        String reportType = body.findText(Tags.MULTI_LEG_REPORTING_TYPE) + ":"
+                + body.findText(Tags.EXEC_ID).length();
         boolean precedesUpgrade = wasSentBefore(wrapper, Long.parseLong(lastTime));
         boolean isResend = Stream.of(wrapper, body)
                 .anyMatch(fields -> fields.findText(Tags.POSS_RESEND).equals("Y"));
-        boolean isVerified = verifiedTypes.contains(reportingType) && body.hasTag(Tags.TRADE_DATE);
+        boolean isVerified = verifiedTypes.contains(reportType) && body.hasTag(Tags.TRADE_DATE);
         if (!(precedesUpgrade || isResend) || isVerified || !Files.exists(file.path())) {
+            return Optional.empty();
+        }
+        if (exemptReportIds.contains(new StoredReport(report.message(), "").getId())) {
             return Optional.empty();
         }
         if (!isBooked(report, id)) {
@@ -85,7 +99,7 @@ final class UpgradeGuard {
                     + file.path() + " and replay");
         }
         if (precedesUpgrade) {
-            verifiedTypes.add(reportingType);
+            verifiedTypes.add(reportType);
         }
         return Optional.empty();
     }

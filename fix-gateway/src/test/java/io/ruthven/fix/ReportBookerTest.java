@@ -291,13 +291,13 @@ class ReportBookerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void repeatWithAnotherSellCodeIsUnbookedUntilVersion3IsActive(int version) throws Exception {
+    @CsvSource({"1,''", "2,''", "1,43=Y|", "2,43=Y|", "2,97=Y|"})
+    void repeatWithAnotherSellCodeIsUnbookedUntilVersion3IsActive(int version, String flag) throws Exception {
         ReportBooker booker = createBooker();
         cluster.version = version;
         assertThat(bookReports(booker, "17=E1|37=A|150=F|" + SHORT_SALE, "17=E1|37=A|150=F|" + SALE))
                 .hasSize(1);
-        assertThat(bookReports(booker, "17=E1|37=A|150=F|" + SALE, FILL))
+        assertThat(bookReports(booker, flag + "17=E1|150=F|" + SALE, FILL))
                 .singleElement()
                 .asString()
                 .contains("another side code");
@@ -387,9 +387,10 @@ class ReportBookerTest {
     @Test
     void replayBooksAnUnverifiedResendOnlyAfterConfirmation() throws Exception {
         bookWithEarlierRelease("");
-        GatewayStore store = bookAndResolveReports("", "97=Y|17=E2|150=F|" + PURCHASE);
+        GatewayStore store = new GatewayStore(GatewayFixture.loadSettings(directory));
         store.unbooked.addReports(List.of(
                 new StoredReport(frameReport("52=20260303-14:00:00|17=E3|150=F|" + PURCHASE), "names no instrument")));
+        bookAndResolveReports("", "97=Y|17=E2|150=F|" + PURCHASE);
 
         assertThat(store.replayReports(cluster)).isEqualTo(new ReportCounts(1, 0, 0, 1));
         Files.delete(directory.resolve("store/FIX.4.4-FIRM-VENUE.upgrade"));
@@ -434,9 +435,13 @@ class ReportBookerTest {
                 .hasMessageContaining("E1:2");
     }
 
-    /** Releases 0.1.0 and 0.2.0 wrote no identity file. */
     private void bookWithEarlierRelease(String setting) throws IOException {
         bookReports(createBooker(setting), FILL);
+        convertToReleasedStore();
+    }
+
+    /** Releases 0.1.0 and 0.2.0 wrote no identity file. */
+    private void convertToReleasedStore() throws IOException {
         SessionStateFile.open(GatewayFixture.loadSettings(directory)).close();
         Files.delete(directory.resolve("store/FIX.4.4-FIRM-VENUE.identity"));
     }
@@ -664,6 +669,57 @@ class ReportBookerTest {
                 .singleElement()
                 .asString()
                 .contains("the original's trade date is closed");
+    }
+
+    /** A cancel of 50 is partial before the correction to 50, and full after it. */
+    @ParameterizedTest
+    @CsvSource({"H,G,NEW,E0,false", "G,H,NEW,E0,true", "H,G,IBM,E1,false"})
+    void amendmentThatTheGatewayRefusedKeepsItsOrder(
+            String firstType, String secondType, String symbol, String earlierId, boolean isCancelled)
+            throws Exception {
+        String terms = "|19=E1|" + PURCHASE.replace("32=100", "32=50");
+        String first = "17=" + firstType + "|150=" + firstType + terms.replace("IBM", symbol);
+        String second = "17=" + secondType + "|150=" + secondType + terms;
+        bookReports(createBooker(), FILL.replace("E1", earlierId).replace("20260303", "20260302"), first, FILL, second);
+
+        writeOldSymbolMap("NEW,10,\n");
+        bookReports(createBooker(SYMBOL_MAP), first, second);
+
+        assertThat(cluster.appliedIds).contains("G:1");
+        assertThat(cluster.appliedIds.contains("H:1")).isEqualTo(isCancelled);
+    }
+
+    @Test
+    void shortExecIdDoesNotVerifyAnExecIdLengthThatChangedAtTheUpgrade() throws Exception {
+        String[] fills = Stream.of("9", "10")
+                .map(id -> "122=20260303-14:00:00|37=A|" + FILL.replace("E1", id))
+                .toArray(String[]::new);
+        bookReports(createBooker("RuthvenFillIdTags=17,37"), fills);
+        convertToReleasedStore();
+
+        assertThat(bookReports(createBooker("RuthvenFillIdTags=17,37", "RuthvenExecIdLength=1"), fills))
+                .hasSize(1);
+    }
+
+    @Test
+    void resendThatWasUnbookedAfterTheUpgradeIsCheckedAtItsReplay() throws Exception {
+        bookWithEarlierRelease("RuthvenFillIdTags=17");
+        GatewayStore store = bookAndResolveReports("RuthvenSymbolTag=48", "97=Y|" + FILL);
+
+        assertThat(store.replayReports(cluster)).isEqualTo(new ReportCounts(0, 0, 0, 1));
+    }
+
+    @Test
+    @Tag("known-issue")
+    void cancelOfAnUnbookedRepeatLeavesTheOtherOrderUnderVersion2() throws Exception {
+        cluster.version = 2;
+        bookReports(createBooker(), "17=E1|37=A|150=F|" + SHORT_SALE, "17=E1|37=B|150=F|" + SALE);
+        bookReports(createBooker(), "17=C1|19=E1|37=B|150=H|" + SALE);
+
+        assertThatThrownBy(() -> assertThat(String.valueOf(cluster.bookings.get(createId("C1:2"))))
+                        .doesNotContain("E1:5"))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("Cancel");
     }
 
     /** Books each report as a batch, and then resolves the pending amendments. */
