@@ -42,6 +42,8 @@ final class ArchiveReader {
                     firstLine = line;
                     lastLine = line;
                 } else if (firstLine != null
+                        && lastLine != null
+                        && !addsStatedQuantity(firstLine, lastLine)
                         && line.getField("position").equals(firstLine.getField("position"))
                         && line.getField("fill_id").equals(firstLine.getField("fill_id"))) {
                     lastLine = line;
@@ -49,6 +51,12 @@ final class ArchiveReader {
             }
             emitBooking(firstLine, lastLine, consumer);
         }
+    }
+
+    /** The lines after this one come from pending amendments that the booking has attached. */
+    private static boolean addsStatedQuantity(NamedCsvRecord firstLine, NamedCsvRecord line) {
+        return Boolean.parseBoolean(line.getField("continuation"))
+                && line.getField("quantity_change").equals(firstLine.getField("quantity"));
     }
 
     /** A correction's first line has the row that it leaves, and {@code lastLine} the row that it states. */

@@ -178,6 +178,10 @@ public final class EndOfDayJob {
     }
 
     private void retireRows(Manifest manifest, LocalDate firstOpenDate) {
+        // Version 1 retires nothing, and release 0.1.0 cannot list its expiries.
+        if (context.openHistory().findActiveVersion().orElse(0) == 1) {
+            return;
+        }
         RetirementClient retirements = new RetirementClient(context.client(), context.awaiter());
         if (!request.hasOption(Option.KEEP_EXPIRED)) {
             // The restatement of an open date could not undo a retirement of a later one.
