@@ -31,3 +31,12 @@ replay of two dates takes two log positions. Version 3 checkpoints have one more
 **Two gaps, found by model testers.** A duplicate was logged only if no new fill had followed it, so a restart still forgot a resend beside new fills
 (`resendBesideNewFillsOutlastsItsLeader`). Such a source now costs up to 10 commands a second. And a manual cancel finished a source without a fill in any open date
 (`laterDatedCancelDoesNotFinishASourceWithoutAnOpenFill`).
+
+The paused leader was also reproduced on three processes with `SIGSTOP`; that run fails before the fix and passes after it.
+
+## Shared cases that no longer close a date
+
+The manifests of 72 shared cases were read after a run. Four passed although their date stayed open: `bookings/split-ignores-cancel-of-closed-date`,
+`bookings/trade-date-view-misses-split`, `risk-desk/next-day-split-reversal-divides-close` and `lifecycle/late-fills-starve-eod`.
+`lifecycle/concurrent-eod-loses-fill` fails in its set-up for that reason. Copies with `--finished-sources`, and `--confirm` for the late fills, close the date,
+and all five pass. In `suspected/eod-closes-date-during-load` the open date is the expected result.

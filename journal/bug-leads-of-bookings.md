@@ -13,3 +13,4 @@ Model testers listed these as suspected wrong figures, without showing them.
 | A deposed leader gives a duplicate an old reason | Reproduced and fixed: `bug-isolated-leader-answers-retry.md` |
 
 The other leads under load end in an error, a refusal or a null, and none suggests a wrong figure.
+The null, `profit_since_eod` after a reversal, is fixed: `bug-routine-events-stop-risk-reports.md`. The risk desk's leads are in `bug-prices-newer-than-cut.md`.
