@@ -43,3 +43,8 @@ The bursty benchmark at 20,000 fills/s, on one replica of a busy machine, had a 
 (`simultaneousCopyReportsACancelThatPrecedesItsClientsPreviousFill`). Restoring copies works only before a frame's first batch is queued. Failing the frame
 later would make redundant gateways retry at every quick cancel, and give HTTP a 503 without a fault. Changing the reason afterwards would report a cancel
 that follows the client's next fill. None of the three was built.
+
+**A model tester of these fixes found two more.** A reversal did not count as an amendment; it does now (`ConcurrentAmendmentTest`, which failed before). The other is **open**: a
+follower can show a cancel before the leader has applied it, and another client's resend then lacks the reason (`resendAloneIsLoggedAfterACancel`). Dropping the first condition above
+would fix it, but by calculation logs up to 0.8% of a replay beside live cancels, with a disk read in apply for each. An exact set of the unapplied amendments' IDs would avoid that,
+but decodes every replayed fill on the sequencer, and misses a cancel that names a correction. Neither was built.

@@ -244,6 +244,7 @@ class BackupRestoreTest {
         // too.
         assertThat(Files.readAllLines(results).stream().skip(1).map(line -> line.split(",", -1)))
                 .hasSize(4)
+                .allMatch(fields -> fields[1].matches("applied|duplicate"))
                 .filteredOn(fields -> Long.parseLong(fields[2]) <= restoredPosition)
                 .hasSize(expectedFillCount)
                 .allMatch(fields -> fields[1].equals("duplicate"));

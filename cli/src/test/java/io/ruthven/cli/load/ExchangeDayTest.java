@@ -28,6 +28,7 @@ class ExchangeDayTest {
             Path fills = data.resolve("fills.csv");
             // After an election the client resends, and the fills that had applied are duplicates.
             JsonNode counts = cluster.runJson("load", "fills", fills);
+            assertThat(counts.get("applied").asInt()).isPositive();
             assertThat(counts.get("applied").asInt() + counts.get("duplicate").asInt())
                     .isEqualTo(FILL_COUNT);
             assertThat(cluster.runJson("load", "fills", fills, "--connections", 3)

@@ -5,6 +5,7 @@ import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
+import io.ruthven.protocol.command.Reversal;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,8 @@ final class RecentAmendments {
     void addCommand(@Nullable Command command, long entryNumber) {
         if (command instanceof Group group) {
             group.members().forEach(member -> addCommand(member, entryNumber));
+        } else if (command instanceof Reversal) {
+            unapplied.recordAdmission(entryNumber);
         } else if (command instanceof Amendment amendment) {
             unapplied.recordAdmission(entryNumber);
             current.set(computeBitIndex(amendment.originalId()));
@@ -48,7 +51,7 @@ final class RecentAmendments {
         }
     }
 
-    /** Returns whether an amendment of any fill is undecided, or may be above {@code position}. */
+    /** Returns whether any amendment or reversal is undecided, or may be above {@code position}. */
     boolean mayBeMissedAt(long position) {
         return unapplied.mayBeMissedAt(position);
     }
