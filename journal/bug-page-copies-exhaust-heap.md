@@ -23,6 +23,10 @@ passes cuts faster than it renders them, and each can pin another copy of the ta
 
 Apply never waits for a deferred render, which needs a later entry's confirmation and would deadlock. The leader held the same snapshot for the same commands.
 
+**Reads across accounts** pin snapshots too, which I first dismissed as short. Sixteen such readers beside fills took a follower from 571 to 1,354 MB, and left the cluster at
+`memory_full` after 294,000 of 1.5 million fills. A second scan is now `overloaded` unless a copy of the table fits for each, and apply may wait for a scan. No scan starts during that
+wait, so it ends. All fills then applied, at 1,044 MB at most, which is close to the limit. The readers got 606 answers instead of 3,101, in runs of different lengths.
+
 **Wrong guesses.** My first runs had 5 to 9.5 million rows. They reached `memory_full` at the first cuts, which kept the log short, and passed.
 
 **Rejected.** Discarding the cuts of a replay: at the heap limit their rebuild is refused, and an end-of-day cut could stay unconfirmed.
@@ -32,5 +36,5 @@ Apply never waits for a deferred render, which needs a later entry's confirmatio
 **Cost.** By calculation, a leader at the limit of this heap has about 4,000 fills in flight. A replay with little free heap waits for each cut. No cost applies
 while the table is below a quarter of the allowance. Speed was not measured.
 
-**Limits.** Apply does not wait for the short snapshots of reads across accounts, which could overlap without end. The reversal of a split counts as an ordinary booking.
+**Limits.** The reversal of a split counts as an ordinary booking.
 A replica whose heap is too small for the state still exits, if a majority has larger ones.

@@ -2,12 +2,16 @@ package io.ruthven.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Query;
 import io.ruthven.server.sequencer.HeapBudget;
+import io.ruthven.simulator.cluster.SimulatedClient;
 import io.ruthven.simulator.cluster.SimulatedReplica;
 import java.time.Duration;
 import java.util.List;
@@ -72,6 +76,25 @@ class FullHeapScenarioTest extends ThreeReplicaFixture {
 
         assertThat(getAppliedPosition(b)).isPositive().isLessThan(lastPosition);
         cluster.awaitHealthyReplicas();
+    }
+
+    @Test
+    void followerRunsOneScanOfRowsAtATimeAndAppliesNoBacklogMeanwhile() {
+        scenario.commitFills(1);
+        b.setHeapBudget(EXHAUSTED);
+        b.getProcess().stallThreads("query", STALL_TIME.toNanos());
+        Query.Rows query = new Query.Rows("", 1);
+        ClientSettings settings = ClientSettings.DEFAULT.withReplica(b.getId());
+        var firstScan = cluster.startClient(settings).scanRows(query);
+        cluster.runFor(Duration.ofMillis(50));
+        SimulatedClient reader = cluster.startClient(settings.withTimeout(Duration.ofMillis(200)));
+
+        assertThat(cluster.awaitResult(reader.scanRows(query))).isEmpty();
+        long lastPosition = commitBacklog();
+
+        assertThat(reader.getLastErrorCode()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(getAppliedPosition(b)).isLessThan(lastPosition);
+        assertThat(cluster.awaitResult(firstScan)).isPresent();
     }
 
     /** Commits fewer fills than cause a checkpoint, and returns the position of the last. */

@@ -5,6 +5,7 @@ import io.ruthven.consensus.LogEntry;
 import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.protocol.command.CorporateAction;
 import io.ruthven.state.StateMachine;
+import io.ruthven.state.position.PositionStore;
 import java.util.function.BooleanSupplier;
 
 /** Delays the admission and the apply of commands whose pages could exceed the {@link HeapBudget}. */
@@ -18,6 +19,7 @@ final class GrowthThrottle {
     private final ReplicatedLog raft;
     private final BooleanSupplier isReadingSnapshot;
     private volatile HeapBudget budget = HeapBudget.UNLIMITED;
+    private long delayedIndex;
 
     /** {@code isReadingSnapshot} returns whether a snapshot is open that closes even if no further entry applies. */
     GrowthThrottle(ReplicatedLog raft, BooleanSupplier isReadingSnapshot) {
@@ -48,8 +50,18 @@ final class GrowthThrottle {
             pageCount += (long) MAX_ACTION_ROWS_PER_ACCOUNT
                     * state.getReferenceData().getAccounts().size();
         }
-        return raft.isServing()
+        boolean fitsInBudget = raft.isServing()
                 ? budget.fitsInAllowance(state.getPositions(), pageCount)
                 : budget.fitsBelowLimit(state.getPositions(), pageCount);
+        delayedIndex = fitsInBudget ? 0 : entry.index();
+        return fitsInBudget;
+    }
+
+    /** Returns whether another scan of rows may start. Each can pin a copy of the table, and none may prolong a delay of apply. */
+    boolean allowsScan(StateMachine state, int pendingScanCount) {
+        PositionStore positions = state.getPositions();
+        return delayedIndex <= raft.getAppliedIndex()
+                && (pendingScanCount == 0
+                        || budget.fitsBelowLimit(positions, (pendingScanCount + 1L) * positions.getPageCount()));
     }
 }

@@ -60,11 +60,14 @@ final class QueryService {
     private final ReadBarriers barriers;
     private final Executor workers;
     private final HistoryService history;
+    private final GrowthThrottle throttle;
     private final TailWaiters tailWaiters = new TailWaiters();
     private final ReferenceTracker referenceTracker = new ReferenceTracker();
     private int inlineRowBudget = INLINE_ROWS_PER_POLL;
 
-    QueryService(Applier applier, ReadBarriers barriers, Executor workers, HistoryService history) {
+    QueryService(
+            Applier applier, ReadBarriers barriers, Executor workers, HistoryService history, GrowthThrottle throttle) {
+        this.throttle = throttle;
         this.applier = applier;
         this.barriers = barriers;
         this.workers = workers;
@@ -78,6 +81,10 @@ final class QueryService {
         } else {
             answerAfterBarrier(read, responder);
         }
+    }
+
+    int getPendingScanCount() {
+        return MAX_PENDING_SCANS - scanPermits.availablePermits();
     }
 
     void handleTimeouts(long nowNs) {
@@ -151,6 +158,10 @@ final class QueryService {
     }
 
     private void startScan(AnswerChannel channel, Supplier<CompletableFuture<Supplier<byte[]>>> capture) {
+        if (!throttle.allowsScan(applier.getState(), getPendingScanCount())) {
+            channel.responder().fail(ErrorCode.OVERLOADED, "the heap has no capacity for the snapshot of another scan");
+            return;
+        }
         if (!scanPermits.tryAcquire()) {
             channel.responder().fail(ErrorCode.OVERLOADED, "the limit of " + MAX_PENDING_SCANS + " scans is reached");
             return;

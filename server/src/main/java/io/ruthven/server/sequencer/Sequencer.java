@@ -166,7 +166,8 @@ public final class Sequencer {
                 platform,
                 environment.loop,
                 new CutLookup(raft, applier, barriers, store, audit, environment.loop, queryWorkers));
-        queries = new QueryService(applier, barriers, queryWorkers, new HistoryService(platform, environment.loop));
+        queries = new QueryService(
+                applier, barriers, queryWorkers, new HistoryService(platform, environment.loop), throttle);
 
         control = new ControlService(raft, applier, internalCommands, store, role);
         feed = new LogFeed(environment.toLearnerEnvironment(), raft, barriers::runAfterReadIndex, role::listPathIds);
@@ -362,7 +363,9 @@ public final class Sequencer {
     }
 
     private boolean isReadingSnapshot() {
-        return store.getUnwrittenCheckpointCount() > 0 || cuts.isRenderingLiveRows();
+        return store.getUnwrittenCheckpointCount() > 0
+                || cuts.isRenderingLiveRows()
+                || queries.getPendingScanCount() > 0;
     }
 
     private ResourcePressure measurePressure() {

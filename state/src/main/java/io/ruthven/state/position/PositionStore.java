@@ -56,11 +56,16 @@ public final class PositionStore {
 
     /** Returns the size of the pages that hold the current rows. Thread-safe. */
     public long getPageBytes() {
+        return getPageCount() * Page.BYTES;
+    }
+
+    /** Thread-safe. */
+    public long getPageCount() {
         long pageCount = 0;
         for (Shard shard : shards) {
             pageCount += shard.getPageCount();
         }
-        return pageCount * Page.BYTES;
+        return pageCount;
     }
 
     /** Returns the heap that the queued deltas and {@code pageCount} more pages need, in whichever shards. Thread-safe. */
