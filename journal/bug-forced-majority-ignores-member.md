@@ -21,6 +21,9 @@ A member's silence was measured from the command, although a follower asks nobod
 from the start of each pre-vote, and the rule holds until a later term commits. A transfer, which skips the pre-vote, is ignored meanwhile
 (`RecoveryTest.forcedQuorumWaitsForALeaderThatIsInterruptedBeforeItsFirstCommit`).
 
+**A regression of that.** Another model tester ran `force-quorum` beside a live leader. Its followers were forced in the new term, waited for a later one, and ignored every transfer.
+A commit in the same term now also ends the rule, and a transfer needs only a committed entry of that term (`RecoveryTest.followersThatAreForcedAfterTheirLeaderReplaceItPromptly`).
+
 **Cost.** A member that stops just after the command delays the election by a second. One with the longest log that responds but cannot win, for example
 with a hung disk, delays it until it is stopped.
 

@@ -40,7 +40,9 @@ final class Candidate implements Role {
     void startElection(String cause) {
         startElection(
                 cause,
-                context.forcedMembers.isElectionPending() || (preVotes != null && !preVotes.hasActiveMajority()));
+                context.forcedMembers.isElectionPending()
+                        || context.wasForcedInCurrentTerm()
+                        || (preVotes != null && !preVotes.hasActiveMajority()));
     }
 
     void startElection(String cause, boolean mayBeRolledBack) {

@@ -79,7 +79,7 @@ final class Follower implements Role {
                 recordLeaderProgress(request.commitIndex());
                 onAppendRequest(request);
             }
-        } else if (envelope.message() instanceof TimeoutNow && !context.forcedMembers.isElectionPending()) {
+        } else if (envelope.message() instanceof TimeoutNow && context.forcedMembers.allowsTransfer()) {
             new Candidate(context, false)
                     .startElection("leader " + context.voters.getId(slot) + " transferred leadership");
         }

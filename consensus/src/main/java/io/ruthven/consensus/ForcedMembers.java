@@ -13,6 +13,7 @@ final class ForcedMembers {
     private final BitSet slots = new BitSet();
     private final long[] lastResponseNs;
     private long term;
+    private long lastIndex;
 
     ForcedMembers(RaftContext context) {
         this.context = context;
@@ -21,6 +22,7 @@ final class ForcedMembers {
 
     void setMembers(List<Integer> memberIds) {
         term = context.persistent.getTerm();
+        lastIndex = context.log.getLastIndex();
         for (int slot = 0; slot < lastResponseNs.length; slot++) {
             slots.set(slot, memberIds.contains(context.voters.getId(slot)));
         }
@@ -32,18 +34,26 @@ final class ForcedMembers {
         Arrays.fill(lastResponseNs, context.getRunningTimeNs());
     }
 
-    /** Forgets the members once a later term has committed an entry, and with it the whole log of its leader. */
+    /** Forgets the members once a leader has committed an entry since they were listed, and with it its whole log. */
     void tick() {
-        if (!isElectionPending() || context.persistent.getTerm() == term) {
-            return;
-        }
-        long index = context.committed.getCommitIndex();
-        if (context.committed.getCommittedJoinIndex() > 0
-                && index >= context.log.getBaseIndex()
-                && index <= context.log.getLastIndex()
-                && context.log.getTermAt(index) == context.persistent.getTerm()) {
+        if (isElectionPending()
+                && hasCurrentTermCommitted()
+                && (context.persistent.getTerm() != term || context.committed.getCommitIndex() > lastIndex)) {
             slots.clear();
         }
+    }
+
+    /** A transfer skips the pre-vote, so its target could lack entries that the leader has not yet committed. */
+    boolean allowsTransfer() {
+        return !isElectionPending() || hasCurrentTermCommitted();
+    }
+
+    private boolean hasCurrentTermCommitted() {
+        long index = context.committed.getCommitIndex();
+        return context.committed.getCommittedJoinIndex() > 0
+                && index >= context.log.getBaseIndex()
+                && index <= context.log.getLastIndex()
+                && context.log.getTermAt(index) == context.persistent.getTerm();
     }
 
     void recordResponse(int slot) {

@@ -203,6 +203,26 @@ class RecoveryTest extends ThreeVoterFixture {
         assertThat(five.findLeader().log.getTermAt(index)).isEqualTo(term);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void followersThatAreForcedAfterTheirLeaderReplaceItPromptly(boolean isTransfer) {
+        a.node.forceQuorum(getIncarnations(a, b, c));
+        cluster.runForMillis(100);
+        b.node.forceQuorum(getIncarnations(a, b, c));
+        c.node.forceQuorum(getIncarnations(a, b, c));
+
+        if (isTransfer) {
+            assertThat(a.node.transferLeadership(b.id)).isTrue();
+        } else {
+            cluster.commitEntries(1);
+            cluster.runForMillis(100);
+            cluster.killVoter(a);
+        }
+
+        assertThat(cluster.runUntil(() -> b.node.isLeader() || c.node.isLeader()))
+                .isLessThan(500);
+    }
+
     @Test
     void forcedQuorumDoesNotWaitForAMemberThatHasStopped() {
         TestCluster five = TestCluster.startCluster(5);
