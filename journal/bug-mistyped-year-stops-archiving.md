@@ -11,4 +11,7 @@ would not bound the files of a backfill, which closes many dates in an hour.
 
 **Tests.** `ClosedDatesTest.fillWithAMistypedYearKeepsNoLaterClosedDateOnTheDisk` fails without the fix. `nightSessionBeforeTheLastEndOfDayNeedsNoArchive` guards the other side.
 
-**Cost.** A scan of an open date that starts at a booking made two or more dates ahead reads the archive, and fails during its outage.
+**A regression.** I had accepted that a scan from such a booking reads the archive. A model tester of the fixes showed that `eod` makes that scan every day, and so failed during an outage.
+A scan for open dates now skips old segments without any (`SlowArchiveScenarioTest.scanOfOpenDatesSkipsTheArchivedDatesAfterAMistypedYear`).
+
+**Cost.** A cut from the day of a booking that is dated two or more dates ahead needs the archive.

@@ -1,6 +1,7 @@
 package io.ruthven.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
@@ -8,7 +9,6 @@ import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
-import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.server.sequencer.HeapBudget;
 import io.ruthven.simulator.cluster.SimulatedClient;
@@ -89,10 +89,10 @@ class FullHeapScenarioTest extends ThreeReplicaFixture {
         cluster.runFor(Duration.ofMillis(50));
         SimulatedClient reader = cluster.startClient(settings.withTimeout(Duration.ofMillis(200)));
 
-        assertThat(cluster.awaitResult(reader.scanRows(query))).isEmpty();
+        assertThatThrownBy(() -> cluster.awaitResult(reader.getUncheckedClient().readPositions(query, 0)))
+                .hasMessageContaining("no capacity for the snapshot");
         long lastPosition = commitBacklog();
 
-        assertThat(reader.getLastErrorCode()).isEqualTo(ErrorCode.OVERLOADED);
         assertThat(getAppliedPosition(b)).isLessThan(lastPosition);
         assertThat(cluster.awaitResult(firstScan)).isPresent();
     }

@@ -10,8 +10,10 @@ import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.runtime.Platform;
 import io.ruthven.server.cut.TimeSearch;
 import io.ruthven.state.StateMachine;
+import io.ruthven.state.catalog.ClosedDates;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryDeletedException;
+import io.ruthven.state.history.HistorySegment;
 import io.ruthven.storage.file.CorruptFileException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -55,8 +57,44 @@ public final class HistoryService {
             return findPosition(time.timeMicros(), new TimeSearch(state, history));
         }
         return query instanceof Query.History range
-                ? startScan(range, createEncoderFactory(range.protocolVersion(), state), false, state, history)
+                ? scanHistory(range, state, history)
                 : findFill((Query.Fill) query, state, history);
+    }
+
+    /** A scan for open dates skips the old segments without any, which may be only in the archive. */
+    private CompletableFuture<byte[]> scanHistory(Query.History query, StateMachine state, FillHistory history) {
+        long firstPosition = query.fromPosition();
+        long lastPosition = query.toPosition();
+        if (isValidRange(query, state) && firstPosition <= history.getClosedPosition()) {
+            int firstOpenEpochDay = (int) state.getSummary().firstOpenDate().toEpochDay();
+            if (firstOpenEpochDay > 0 && query.filter().firstEpochDay() >= firstOpenEpochDay) {
+                HistorySegment next = state
+                        .getCheckpoints()
+                        .getOpenSegments(new ClosedDates(firstOpenEpochDay, 0, 0), state.getPosition())
+                        .stream()
+                        .filter(segment -> segment.endPosition() >= firstPosition)
+                        .findFirst()
+                        .orElseThrow();
+                if (firstPosition <= next.startPosition()) {
+                    return createEmptyPage(Math.min(lastPosition, next.startPosition()) + 1, 0);
+                }
+                lastPosition = Math.min(lastPosition, next.endPosition());
+            }
+        }
+        return startScan(
+                query, lastPosition, createEncoderFactory(query.protocolVersion(), state), false, state, history);
+    }
+
+    private static boolean isValidRange(Query.History query, StateMachine state) {
+        return query.fromPosition() >= 1
+                && query.fromPosition() <= query.toPosition()
+                && query.toPosition() <= state.getPosition();
+    }
+
+    private static CompletableFuture<byte[]> createEmptyPage(long nextPosition, int nextRecordIndex) {
+        ByteWriter page = new ByteWriter();
+        HistoryPage.writeEnd(page, nextPosition, nextRecordIndex);
+        return CompletableFuture.completedFuture(page.toByteArray());
     }
 
     private static Supplier<PageEncoder> createEncoderFactory(int protocolVersion, StateMachine state) {
@@ -116,9 +154,7 @@ public final class HistoryService {
 
     private CompletableFuture<byte[]> scanChanges(Query.Changes query, StateMachine state, FillHistory history) {
         if (query.fromPosition() == state.getPosition() + 1) {
-            ByteWriter emptyPage = new ByteWriter();
-            HistoryPage.writeEnd(emptyPage, query.fromPosition(), query.fromRecordIndex());
-            return CompletableFuture.completedFuture(emptyPage.toByteArray());
+            return createEmptyPage(query.fromPosition(), query.fromRecordIndex());
         }
         long lastPosition = Math.min(
                 Math.min(query.toPosition(), state.getPosition()),
@@ -126,6 +162,7 @@ public final class HistoryService {
         Query.History range = new Query.History(query.fromPosition(), lastPosition, query.filter());
         return startScan(
                 range.resumeAt(query.fromPosition(), query.fromRecordIndex()),
+                lastPosition,
                 () -> PageEncoder.Changes.of(query.filter()),
                 true,
                 state,
@@ -134,14 +171,13 @@ public final class HistoryService {
 
     private CompletableFuture<byte[]> startScan(
             Query.History query,
+            long lastPosition,
             Supplier<PageEncoder> encoderFactory,
             boolean isStream,
             StateMachine state,
             FillHistory history) {
         long appliedPosition = state.getPosition();
-        if (query.fromPosition() < 1
-                || query.fromPosition() > query.toPosition()
-                || query.toPosition() > appliedPosition) {
+        if (!isValidRange(query, state)) {
             return failRequest(
                     ErrorCode.FAILED_PRECONDITION,
                     "positions " + query.fromPosition() + " to " + query.toPosition() + " are not a range within 1 to "
@@ -152,7 +188,7 @@ public final class HistoryService {
         PageRequest request = new PageRequest(
                 history,
                 query.fromPosition(),
-                query.toPosition(),
+                lastPosition,
                 appliedPosition,
                 isStream,
                 () -> new PageBuilder(query.filter(), encoderFactory.get(), query.fromRecordIndex(), splitsPositions),
