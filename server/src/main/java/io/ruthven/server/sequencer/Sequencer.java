@@ -439,6 +439,11 @@ public final class Sequencer {
         }
 
         private void onStateLoaded(LoadedState state) {
+            if (state.metadata().index() < environment.log.getBaseIndex()) {
+                // A checkpoint has replaced the log and was then found corrupt. The log requests another load.
+                raft.onCheckpointLoaded(state.metadata());
+                return;
+            }
             state.stateMachine().setListener(this);
             onVersionActivated(state.stateMachine().getVersion());
             LOG.info("Loaded the state at position {}", state.stateMachine().getPosition());
