@@ -19,3 +19,9 @@
 **Fix**, under version 3. A cancelled chain keeps its highest correction. A pending cancel of another quantity still leaves the list with its fill.
 My first fix let one of another account leave too, which a model tester of it found.
 Test: `PendingAmendmentTest.furtherCancelMustMatchTheFirstOrLastContents`. **Cost.** One correction more in such a chain's record.
+
+## Not fixed: a later winner hides a superseding correction
+
+A model tester's checker saw a pending cancel of account 2 match a late, losing correction, although a deeper one had been sent before the cancel: 0 for 70.
+The chain keeps only its current winner, which followed the cancel. It was found too late for an attempt. An untried fix is to compare a losing correction
+only if it was itself sent before the cancel. Expected failure: `StateKnownIssuesTest.pendingCancelMatchesNoCorrectionThatWasSupersededBeforeIt`.

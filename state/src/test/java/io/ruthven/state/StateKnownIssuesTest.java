@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Correction;
+import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Group;
@@ -115,6 +116,23 @@ class StateKnownIssuesTest {
         assertThatThrownBy(() -> assertThat(state.getNonZeroRows()).isEmpty())
                 .isInstanceOf(AssertionError.class)
                 .hasMessageContaining("quantity=50");
+    }
+
+    @Test
+    void pendingCancelMatchesNoCorrectionThatWasSupersededBeforeIt() {
+        StateFixture state = new StateFixture();
+        state.requireApplied(
+                createCorrection("c2", "c1", "70", "0"),
+                new Cancel(createId("x"), createId("a"), 2, STOCK, false),
+                createFill("a", "100", "0"),
+                createCorrection("c1", "a", "80", "0"),
+                createCorrection("c3", "c2", "70", "1"),
+                new Correction(
+                        createId("late"), createId("a"), new Execution(2, STOCK, BigDecimal.TEN, BigDecimal.ZERO, 0)));
+
+        assertThatThrownBy(() -> assertThat(state.getRows()).containsExactly(Commands.createRow(STOCK, "70", "-70")))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("quantity=0");
     }
 
     @Test
