@@ -27,6 +27,9 @@ Apply never waits for a deferred render, which needs a later entry's confirmatio
 `memory_full` after 294,000 of 1.5 million fills. A second scan is now `overloaded` unless a copy of the table fits for each, and apply may wait for a scan. No scan starts during that
 wait, so it ends. All fills then applied, at 1,044 MB at most, which is close to the limit. The readers got 606 answers instead of 3,101, in runs of different lengths.
 
+**A paused follower** still counted as serving, used the allowance, and stayed at `memory_full`, as a model tester of the fixes showed. A follower that is more than 8 entries behind now
+has the limit of a replay (`GrowthThrottleTest`). Near that limit, a burst can therefore make it lag until a checkpoint is written.
+
 **Wrong guesses.** My first runs had 5 to 9.5 million rows. They reached `memory_full` at the first cuts, which kept the log short, and passed.
 
 **Rejected.** Discarding the cuts of a replay: at the heap limit their rebuild is refused, and an end-of-day cut could stay unconfirmed.

@@ -16,6 +16,9 @@ final class GrowthThrottle {
     /** An expiry or a retirement changes a second row of each account. */
     private static final int MAX_ACTION_ROWS_PER_ACCOUNT = 2;
 
+    /** A follower with more committed entries to apply is catching up, for example after a pause. */
+    private static final int MAX_CURRENT_BACKLOG = 8;
+
     private final ReplicatedLog raft;
     private final BooleanSupplier isReadingSnapshot;
     private volatile HeapBudget budget = HeapBudget.UNLIMITED;
@@ -50,7 +53,9 @@ final class GrowthThrottle {
             pageCount += (long) MAX_ACTION_ROWS_PER_ACCOUNT
                     * state.getReferenceData().getAccounts().size();
         }
-        boolean fitsInBudget = raft.isServing()
+        boolean isCurrent =
+                raft.isServing() && (raft.isLeader() || raft.getCommitIndex() - entry.index() <= MAX_CURRENT_BACKLOG);
+        boolean fitsInBudget = isCurrent
                 ? budget.fitsInAllowance(state.getPositions(), pageCount)
                 : budget.fitsBelowLimit(state.getPositions(), pageCount);
         delayedIndex = fitsInBudget ? 0 : entry.index();
