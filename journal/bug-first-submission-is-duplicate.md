@@ -9,6 +9,7 @@ once; without the pause it was `APPLIED`. Which stall caused the resend in CI is
 **Not built.** The client cannot convert the status, because another gateway may have booked the identity. The cluster would have to retain the
 successful results of every client.
 
-**Change.** `GatewayGuideTest` and `ExchangeDayTest` accept either status for a first submission to an empty cluster, and still compare the rows.
+**Change.** CI's run of the example and `ExchangeDayTest` accept either status for a first submission to an empty cluster, and still compare the rows.
 `BackupRestoreTest` tells restored fills from new ones by their positions. The guide says it beside the example. The tests of the HTTP API use curl, which does
 not retry, so their replicas have an election timeout of 2 s.
+So have those of `GatewayGuideTest`, which keeps the exact output: a second reader showed that the relaxed one passed without any retry.

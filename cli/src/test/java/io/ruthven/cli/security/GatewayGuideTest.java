@@ -2,8 +2,8 @@ package io.ruthven.cli.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.cli.testing.ClusterFixture;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Matcher;
@@ -19,7 +19,9 @@ class GatewayGuideTest {
     void examplePrintsDocumentedOutput(@TempDir Path directory) throws Exception {
         String guide = Files.readString(Path.of("../docs/gateway-guide.md"));
         Path source = Files.writeString(directory.resolve("Gateway.java"), extractBlock(guide, "java"));
-        try (ClusterFixture cluster = ClusterFixture.start(directory)) {
+        // After an election the client would resend, and print a first submission as a duplicate.
+        LocalClusterSettings settings = LocalClusterSettings.DEFAULT.withServerSetting("election_timeout_ms", "2000");
+        try (ClusterFixture cluster = ClusterFixture.start(directory, settings)) {
             cluster.loadCsv("accounts", "account_id,name\n7,seven\n").assertExitStatus(0);
             cluster.loadCsv("instruments", "instrument_id,symbol,multiplier\n1,A,1\n2,B,1\n")
                     .assertExitStatus(0);
@@ -33,10 +35,7 @@ class GatewayGuideTest {
                             java, "-cp", System.getProperty("java.class.path"), source.toString(), config)
                     .redirectErrorStream(true)
                     .start();
-            // The client's own retry turns a first submission into a duplicate. The rows show that each applied once.
-            assertThat(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
-                    .matches(
-                            Pattern.quote(extractBlock(guide, "text")).replace("APPLIED", "\\E(APPLIED|DUPLICATE)\\Q"));
+            assertThat(process.getInputStream()).hasContent(extractBlock(guide, "text"));
             assertThat(process.waitFor()).isZero();
         }
     }
