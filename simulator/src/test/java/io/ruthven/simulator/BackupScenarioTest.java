@@ -365,7 +365,7 @@ class BackupScenarioTest {
         backup.verifyFiles();
         assertThat(backup.readSummary().lastFills()).isNotEmpty();
         MemoryDirectory disk = new MemoryDirectory(2);
-        backup.restoreReplica(disk, 1, List.of(1), new UUID(7, 7), null);
+        backup.restoreReplica(disk, 1, List.of(1), new UUID(7, 7));
         RuthvenClient client = startRestoredCluster(disk, StoreSettings.TINY);
         for (Row row : cluster.getModel()
                 .getRowsAt(Math.min(position, cluster.getModel().getPosition()))) {

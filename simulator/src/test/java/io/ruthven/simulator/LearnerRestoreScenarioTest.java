@@ -76,7 +76,7 @@ class LearnerRestoreScenarioTest {
                 new OfflineBackup.Source(survivor.getDisk(), new LogReader(survivor.getDisk()), null),
                 backupDisk,
                 progress -> {}));
-        new Backup(backupDisk, position, progress -> {}).restoreReplica(voterDisk, 1, List.of(1), new UUID(7, 7), null);
+        new Backup(backupDisk, position, progress -> {}).restoreReplica(voterDisk, 1, List.of(1), new UUID(7, 7));
         voter = startReplica(1, voterDisk);
     }
 

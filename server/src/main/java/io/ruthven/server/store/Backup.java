@@ -85,6 +85,11 @@ public record Backup(DataDirectory directory, long position, Consumer<String> pr
         return createCheckpointFiles().readState(position, new InMemoryFillHistory(), positions, () -> {});
     }
 
+    /** Restores a replica of a cluster without an archive. */
+    public void restoreReplica(DataDirectory target, int replicaId, List<Integer> voterIds, UUID clusterId) {
+        restoreReplica(target, replicaId, voterIds, clusterId, null);
+    }
+
     /**
      * Makes {@code target} an undamaged voter of the new cluster {@code clusterId}, in place of any interrupted restore.
      * The hard state is written last, so until then it counts as a damaged disk.
