@@ -8,3 +8,6 @@ A model tester of the fixes for invalid maps and earlier dates sent a fill of 10
 Corrections are logged too, or a full cancel would count as earlier than its correction. Test: `ReportBookerTest.amendmentThatTheGatewayRefusedKeepsItsOrder`.
 
 **Cost.** A round trip and a rejected history entry per refusal. An amendment that lacks a setting for its ID, such as `RuthvenMultileg`, is not covered, but its correction is then unbooked too.
+
+**Regression.** A model tester found that the first version submitted the placeholder as a real cancel if a waiting amendment had become unmappable, which removed its spread.
+Test: `ReportBookerTest.waitingCorrectionThatBecomesUnmappableCancelsNothing`.

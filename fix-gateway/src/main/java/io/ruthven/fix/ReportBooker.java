@@ -201,6 +201,7 @@ final class ReportBooker {
         List<MappedReport> reports = mapReports(List.of(pending.message()), new ArrayList<>());
         // Each further attempt would be logged too, so only a replay repeats one that has failed.
         if (reports.isEmpty()
+                || reports.get(0).isUnbooked()
                 || Stream.of(Status.REJECTED, Status.CONFLICT)
                         .map(Status::getLabel)
                         .anyMatch(pending.reason()::startsWith)) {

@@ -722,6 +722,19 @@ class ReportBookerTest {
                 .hasMessageContaining("Cancel");
     }
 
+    @Test
+    void waitingCorrectionThatBecomesUnmappableCancelsNothing() throws Exception {
+        String spread = SPREAD.replace("1418=10", "1418=1");
+        GatewayStore store =
+                bookAndResolveReports("RuthvenMultileg=group", spread.replace("17=S1|150=F", "17=K1|19=S1|150=G"));
+        bookReports(createBooker("RuthvenMultileg=group"), spread);
+
+        store.removeResolvedAmendments(createBooker("RuthvenMultileg=group", "RuthvenAccountTag=448"), cluster);
+
+        assertThat(cluster.appliedIds).containsExactly("S1:1#1", "S1:1#2");
+        assertThat(store.listUnbooked()).singleElement().asString().contains("pending");
+    }
+
     /** Books each report as a batch, and then resolves the pending amendments. */
     private GatewayStore bookAndResolveReports(String setting, String... bodies) throws IOException {
         GatewayStore store = new GatewayStore(GatewayFixture.loadSettings(directory));
