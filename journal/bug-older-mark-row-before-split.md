@@ -24,3 +24,4 @@ and the version's leaves no mark, so reports name the instrument until a new one
 
 **Fault of the first version.** A model tester's close of 20:00 in New York had UTC timestamps of the next date, and lost its mark. A time in UTC is now read in the
 offset of `--as-of` (`ValuationTest.rowInUtcHasTheDateOfTheMarketsOffset`).
+That moved daily bars, which are dated midnight UTC, to the previous date, as another model tester found. Midnight now keeps its date (`rowAtMidnightInUtcKeepsItsDate`).

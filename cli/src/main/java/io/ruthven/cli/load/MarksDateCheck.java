@@ -15,6 +15,7 @@ import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -178,11 +179,13 @@ final class MarksDateCheck {
         }
     }
 
-    /** Returns the date as it is written, except that a time in UTC takes the market's offset from {@code asOf}. */
+    /** Returns the date as it is written, except that a time in UTC other than midnight takes the market's offset from {@code asOf}. */
     private @Nullable LocalDate findDate(CsvField field) {
         try {
             String text = field.getText();
-            if (asOf != null && UTC_TIME.matcher(text).matches()) {
+            if (asOf != null
+                    && UTC_TIME.matcher(text).matches()
+                    && !field.getInstant().truncatedTo(ChronoUnit.DAYS).equals(field.getInstant())) {
                 return field.getInstant().atOffset(asOf.getOffset()).toLocalDate();
             }
             return text.contains(":") ? LocalDate.parse(text.split("[ T]", 2)[0]) : field.getDate();

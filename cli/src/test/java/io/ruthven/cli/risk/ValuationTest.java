@@ -194,6 +194,18 @@ class ValuationTest {
     }
 
     @Test
+    void rowAtMidnightInUtcKeepsItsDate() {
+        loadCsv(
+                "marks",
+                "instrument_id,mark,date\n1,50,2026-03-03 00:00:00+00:00\n",
+                "--marks-version=close",
+                "--as-of=2026-03-03T16:00:00-05:00");
+        loadSplit("2026-03-03", 2);
+
+        assertThat(getFirmFigure("profit")).isEqualTo("0");
+    }
+
+    @Test
     void openingOfADateThatClosesAfterTheCutIsNoProfit() {
         loadFill("2026-03-03", "next");
         loadFill("2026-03-02", "late");
