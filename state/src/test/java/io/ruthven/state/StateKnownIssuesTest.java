@@ -119,6 +119,33 @@ class StateKnownIssuesTest {
     }
 
     @Test
+    void ninthWaitingCancelOfAChainIsTriedAgain() {
+        assertLastWaitingCancelApplies(8);
+
+        assertThatThrownBy(() -> assertLastWaitingCancelApplies(9))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("quantity=10");
+    }
+
+    /** Each cancel names another correction, and only the last one states the account of the final correction. */
+    private static void assertLastWaitingCancelApplies(int cancelCount) {
+        StateFixture state = new StateFixture();
+        state.requireApplied(createFill("c0", "100", "0"));
+        for (int index = 1; index <= cancelCount; index++) {
+            state.requireApplied(
+                    new Cancel(
+                            createId("x" + index), createId("c" + index), index == cancelCount ? 2 : 3, STOCK, false),
+                    createCorrection("c" + index, "c" + (index - 1), "70", "0"));
+        }
+        state.requireApplied(new Correction(
+                createId("last"),
+                createId("c" + cancelCount),
+                new Execution(2, STOCK, BigDecimal.TEN, BigDecimal.ZERO, 0)));
+
+        assertThat(state.getRows()).allMatch(row -> row.quantity().signum() == 0);
+    }
+
+    @Test
     void pendingCancelMatchesNoCorrectionThatWasSupersededBeforeIt() {
         StateFixture state = new StateFixture();
         state.requireApplied(
