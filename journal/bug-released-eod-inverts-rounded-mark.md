@@ -11,4 +11,5 @@ one 100. Refusing old tools was not possible, because both speak protocol versio
 
 **Test.** `ValuationTest.releasedClientIsToldNotToInvertARoundedMark`.
 
-**Cost.** On such a day the released tool also omits the marks of other instruments with later-dated splits.
+**Cost.** On such a day the released tool also omits the marks of other instruments with later-dated splits, because it takes one answer for all
+instruments. `ReleasedEndOfDayTest` shows that as an expected failure.

@@ -1,6 +1,7 @@
 package io.ruthven.eod;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.protocol.command.Correction;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,5 +37,23 @@ class ArchiveReaderTest {
                         accountIds.add(((Correction) booking).execution().accountId()));
 
         assertThat(accountIds).containsExactly(2);
+    }
+
+    /** Release 0.1.0 wrote the file. Correction C states account 2, and attaches the pending correction D of account 3. */
+    @Test
+    @Tag("known-issue")
+    void correctionThatVersion1NettedKeepsItsRow() throws IOException {
+        List<Integer> accountIds = new ArrayList<>();
+
+        ArchiveReader.readBookings(
+                Path.of("src/test/resources/netted-correction-0.1.0.csv.gz"), (booking, position) -> {
+                    if (booking instanceof Correction correction) {
+                        accountIds.add(correction.execution().accountId());
+                    }
+                });
+
+        assertThatThrownBy(() -> assertThat(accountIds).isEqualTo(List.of(3, 2)))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("[3, 3]");
     }
 }
