@@ -20,8 +20,20 @@
 My first fix let one of another account leave too, which a model tester of it found.
 Test: `PendingAmendmentTest.furtherCancelMustMatchTheFirstOrLastContents`. **Cost.** One correction more in such a chain's record.
 
-## Not fixed: a later winner hides a superseding correction
+## A later winner hid a superseding correction
 
 A model tester's checker saw a pending cancel of account 2 match a late, losing correction, although a deeper one had been sent before the cancel: 0 for 70.
-The chain keeps only its current winner, which followed the cancel. It was found too late for an attempt. An untried fix is to compare a losing correction
-only if it was itself sent before the cancel. Expected failure: `StateKnownIssuesTest.pendingCancelMatchesNoCorrectionThatWasSupersededBeforeIt`.
+
+**Cause.** The chain kept only its current winner, which followed the cancel.
+
+| Option | Result |
+| --- | --- |
+| Compare a losing correction only if it was sent before the cancel | Dropped by reasoning: after an early cancel, the rows would depend on whether its correction arrives before or after a deeper one |
+| Read the winners of earlier revisions | Misses a correction that attached at the same position as a higher one |
+| Also store each losing correction as a revision | Chosen. The lookup is exact and needs no new record format |
+
+**Fix**, under version 3. A cancel that matches a losing correction is compared with every stored one. Versions 1 and 2 stored no losing corrections, so each of
+their winners counts as sent before the cancel, which then stays pending as it did under those versions.
+
+**Tests.** `CancelOrderTest` has all 120 orders of the case. The simulator's model had the same gap, and now considers all members of the chain.
+**Cost.** Up to two more indexed records per losing correction, and up to three lookups per revision when a pending cancel matches one.

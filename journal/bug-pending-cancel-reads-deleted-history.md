@@ -12,4 +12,4 @@ The position of a closed date's correction now comes from the pending list; it u
 **Test.** `PendingAmendmentTest.pendingAmendmentsOfAClosedDateApplyWithoutItsHistory`.
 
 **Cost.** If one group has a correction and then a cancel of the corrected quantity, and their date closes before the fill arrives, the cancel
-stays in `pending list`.
+stayed in `pending list`. `bug-closing-forgets-first-attempt.md` removes that cost.

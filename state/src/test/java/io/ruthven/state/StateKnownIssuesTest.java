@@ -103,22 +103,6 @@ class StateKnownIssuesTest {
     }
 
     @Test
-    void groupedCancelOfAClosedDateMatchesTheCorrectionBeforeIt() {
-        StateFixture state = new StateFixture();
-        Fill fill = createFill(createId(1, "a"), STOCK, "100", "0");
-        state.requireApplied(Group.of(
-                new Correction(
-                        createId("c"), fill.id(), createFill("c", "50", "0").execution()),
-                new Cancel(createId("x"), fill.id(), 0, 0, false, BigDecimal.valueOf(50))));
-        state.closeDatesBefore(1);
-        state.requireApplied(fill);
-
-        assertThatThrownBy(() -> assertThat(state.getNonZeroRows()).isEmpty())
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("quantity=50");
-    }
-
-    @Test
     void ninthWaitingCancelOfAChainIsTriedAgain() {
         assertLastWaitingCancelApplies(8);
 
@@ -143,23 +127,6 @@ class StateKnownIssuesTest {
                 new Execution(2, STOCK, BigDecimal.TEN, BigDecimal.ZERO, 0)));
 
         assertThat(state.getRows()).allMatch(row -> row.quantity().signum() == 0);
-    }
-
-    @Test
-    void pendingCancelMatchesNoCorrectionThatWasSupersededBeforeIt() {
-        StateFixture state = new StateFixture();
-        state.requireApplied(
-                createCorrection("c2", "c1", "70", "0"),
-                new Cancel(createId("x"), createId("a"), 2, STOCK, false),
-                createFill("a", "100", "0"),
-                createCorrection("c1", "a", "80", "0"),
-                createCorrection("c3", "c2", "70", "1"),
-                new Correction(
-                        createId("late"), createId("a"), new Execution(2, STOCK, BigDecimal.TEN, BigDecimal.ZERO, 0)));
-
-        assertThatThrownBy(() -> assertThat(state.getRows()).containsExactly(Commands.createRow(STOCK, "70", "-70")))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("quantity=0");
     }
 
     @Test

@@ -36,9 +36,6 @@ final class ChainModel {
     private final List<Amendment> attached = new ArrayList<>();
     private final List<Amendment> pending = new ArrayList<>();
 
-    /** The amendments that were pending before the current command. */
-    private final List<Amendment> initiallyPending = new ArrayList<>();
-
     /** The amendments that were attached under version 1. */
     private final Set<FillId> version1Ids = new HashSet<>();
 
@@ -61,7 +58,6 @@ final class ChainModel {
         ChainModel copy = new ChainModel(book);
         copy.attached.addAll(attached);
         copy.pending.addAll(pending);
-        copy.initiallyPending.addAll(pending);
         copy.version1Ids.addAll(version1Ids);
         copy.version3Ids.addAll(version3Ids);
         copy.waitingIds.addAll(waitingIds);
@@ -349,25 +345,36 @@ final class ChainModel {
                                 .stream().map(Correction.class::cast),
                         seenCorrections.getOrDefault(fill, List.of()).stream())
                 .toList();
-        List<Correction> preceding = candidates.stream()
-                .filter(correction -> cancel.originalId().equals(correction.id())
-                        || getFirstPosition(correction) < getFirstPosition(cancel))
+        Predicate<Correction> precedesCancel = correction ->
+                cancel.originalId().equals(correction.id()) || getFirstPosition(correction) < getFirstPosition(cancel);
+        List<Correction> superseding = Stream.concat(
+                        selectEarlierMembers(findMembers(fill).stream()
+                                .filter(Correction.class::isInstance)
+                                .toList()),
+                        findMembers(fill).stream()
+                                .filter(member ->
+                                        member instanceof Correction correction && precedesCancel.test(correction)))
+                .map(Correction.class::cast)
                 .toList();
         return candidates.stream()
                 .filter(correction -> matchesExecution(cancel, correction.execution()))
-                .filter(correction -> preceding.stream()
-                        .allMatch(
-                                other -> selectWinner(correction, other, false).equals(correction)))
-                .anyMatch(correction -> preceding.contains(correction) || matchesQuantity(cancel, fill.execution()));
+                .filter(correction -> outranksAll(correction, candidates) || outranksAll(correction, superseding))
+                .anyMatch(correction -> precedesCancel.test(correction) || matchesQuantity(cancel, fill.execution()));
     }
 
-    /** Of a closed date, the cluster knows only the positions of the pending amendments. */
+    private boolean outranksAll(Correction correction, List<Correction> others) {
+        return others.stream()
+                .allMatch(other -> selectWinner(correction, other, false).equals(correction));
+    }
+
+    /** The cluster does not know the position of a closed date's amendment that attached before version 3. */
     private long getFirstPosition(Amendment amendment) {
-        long position = Objects.requireNonNull(book.booked.get(amendment.id())).position();
-        if (book.isClosed(amendment.id())) {
-            return initiallyPending.contains(amendment) ? position : book.closurePosition;
+        if (book.isClosed(amendment.id()) && !pending.contains(amendment) && !version3Ids.contains(amendment.id())) {
+            return book.closurePosition;
         }
-        return book.rejectionPositions.getOrDefault(amendment.id(), position);
+        return book.rejectionPositions.getOrDefault(
+                amendment.id(),
+                Objects.requireNonNull(book.booked.get(amendment.id())).position());
     }
 
     private static boolean matchesExecution(Cancel cancel, Execution execution) {

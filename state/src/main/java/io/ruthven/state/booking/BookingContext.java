@@ -133,6 +133,10 @@ record BookingContext(
         return catalogs.getLog().getVersion() >= 3;
     }
 
+    boolean precedesVersion3(long position) {
+        return !isAtLeastVersion3() || position < catalogs.getLog().getVersion3Position();
+    }
+
     /** Returns the trade date of {@code id} or, from version 3 on, the closed date from which it was rebooked. */
     int getOriginalEpochDay(FillId id) {
         return isAtLeastVersion3() ? RebookedIds.getOriginalEpochDay(id) : id.getEpochDay();

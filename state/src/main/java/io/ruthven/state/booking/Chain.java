@@ -152,6 +152,7 @@ final class Chain {
      *
      * @param precedesCancel whether the cancel follows a correction. It may state no contents that such a correction has
      *     superseded, and no quantity that only another correction gave the fill.
+     * @param isSuperseded whether a stored correction that precedes the cancel outranks a step
      * @param timeline supplies that of a cancelled fill, or null before version 3. A further cancel changes nothing unless it has an earlier date, so
      *     its quantity then does not matter if it is pending, and nothing does if the last contents are unknown.
      */
@@ -159,6 +160,7 @@ final class Chain {
             Amendment amendment,
             BooleanSupplier isPending,
             Predicate<Correction> precedesCancel,
+            Predicate<ChainTimeline.Step> isSuperseded,
             Supplier<@Nullable ChainTimeline> timeline) {
         if (!(amendment instanceof Cancel cancel) || cancel.matchesExecution(root.execution())) {
             return true;
@@ -176,7 +178,7 @@ final class Chain {
             }
         }
         candidates.addAll(state.listWinner());
-        return matchesCorrection(cancel, candidates, precedesCancel);
+        return matchesCorrection(cancel, candidates, precedesCancel, isSuperseded);
     }
 
     /** Compares the account and instrument of {@code cancel} with the first and the last contents. */
@@ -188,7 +190,10 @@ final class Chain {
     }
 
     private boolean matchesCorrection(
-            Cancel cancel, List<ChainTimeline.Step> candidates, Predicate<Correction> precedesCancel) {
+            Cancel cancel,
+            List<ChainTimeline.Step> candidates,
+            Predicate<Correction> precedesCancel,
+            Predicate<ChainTimeline.Step> isSuperseded) {
         if (candidates.stream()
                 .noneMatch(step -> cancel.matchesExecution(((Correction) step.amendment()).execution()))) {
             return false;
@@ -198,7 +203,7 @@ final class Chain {
             Correction correction = (Correction) step.amendment();
             boolean isMatch = cancel.matchesExecution(correction.execution());
             if ((isMatch && cancel.matchesQuantity(root.execution())) || precedesCancel.test(correction)) {
-                return isMatch;
+                return isMatch && (step.equals(candidates.get(0)) || !isSuperseded.test(step));
             }
         }
         return false;
@@ -282,8 +287,15 @@ final class Chain {
     }
 
     void recordIfChanged(HistoryRecorder recorder) {
-        if (!state.equals(storedState)) {
-            recorder.recordChain(root.id(), storedRevision + 1, state::encode);
+        int revision = storedRevision;
+        for (ChainTimeline.Step step : seenCorrections) {
+            Correction correction = (Correction) step.amendment();
+            if (!correction.equals(state.winner()) && !correction.equals(storedState.winner())) {
+                recorder.recordChain(root.id(), ++revision, new State(false, step.depth(), correction)::encode);
+            }
+        }
+        if (revision > storedRevision || !state.equals(storedState)) {
+            recorder.recordChain(root.id(), revision + 1, state::encode);
         }
     }
 }

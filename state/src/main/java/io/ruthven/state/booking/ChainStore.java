@@ -5,6 +5,7 @@ import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.history.HistoryEntry;
+import io.ruthven.state.catalog.Attempt;
 import io.ruthven.state.history.HistoryRecord;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -15,13 +16,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * One transaction's view of amendment chains. Chains live in the append-only fill history, so that neither memory nor
  * checkpoints grow with the number of amendments: revision 0 of an amendment's identity is its {@link Link}, and
- * revisions 1 to n of a fill's identity are its successive states.
+ * revisions 1 to n of a fill's identity are its states. The last is current, and each correction that attached under
+ * version 3 is the winner of one.
  */
 final class ChainStore {
     static final int LINK_REVISION = 0;
-
-    /** This revision of a rejected amendment's identity holds the position of its first rejection. No chain reaches it. */
-    private static final int REJECTION_REVISION = Integer.MAX_VALUE;
 
     /** Where a fill (depth 0) or an attached amendment lies in its chain. */
     record Link(FillId rootId, int depth) {
@@ -76,6 +75,11 @@ final class ChainStore {
         return chains.containsKey(id) ? new Link(id, 0) : recorder.findChain(id, LINK_REVISION, Link::decode);
     }
 
+    /** Requires that the revision exists. */
+    Chain.State readRevision(FillId rootId, int revision) {
+        return Objects.requireNonNull(recorder.findChain(rootId, revision, Chain.State::decode));
+    }
+
     void addLink(FillId amendmentId, Link link) {
         newLinks.put(amendmentId, link);
     }
@@ -83,13 +87,13 @@ final class ChainStore {
     /** Writes at once, because the transaction is rejected. The identity stays free. */
     void recordRejection(FillId amendmentId, long position) {
         if (findRejectionPosition(amendmentId) == null) {
-            recorder.recordChain(amendmentId, REJECTION_REVISION, writer -> writer.writeVarLong(position));
+            recorder.recordChain(amendmentId, AttemptOrder.ATTEMPT_REVISION, new Attempt(position, 0)::encode);
         }
     }
 
     @Nullable
     Long findRejectionPosition(FillId amendmentId) {
-        return recorder.findChain(amendmentId, REJECTION_REVISION, ByteReader::readVarLong);
+        return recorder.findChain(amendmentId, AttemptOrder.ATTEMPT_REVISION, ByteReader::readVarLong);
     }
 
     void recordChanges() {

@@ -18,12 +18,10 @@ import io.ruthven.protocol.command.Trade;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.state.catalog.PendingAmendments;
-import io.ruthven.state.history.FillHistory;
 import java.time.LocalDate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +31,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,21 +54,22 @@ final class TradeRules {
     private final BookingContext context;
     private final StagedChanges changes;
     private final ChainStore chains;
+    private final AttemptOrder attempts;
     private final List<Amendment> deferredAmendments = new ArrayList<>();
 
     /** The identities whose sets of pending amendments have changed. */
     private final Set<FillId> changedOriginalIds = new HashSet<>();
 
     private final List<FillId> stagedIds = new ArrayList<>();
-    private final Map<Long, List<FillId>> memberIdsByPosition = new HashMap<>();
 
     private PendingAmendments pending;
     private boolean correctsCancelledFill;
     private boolean hasAttachedPending;
     private @Nullable RunningTotals totals;
 
-    TradeRules(BookingContext context, StagedChanges changes) {
+    TradeRules(BookingContext context, StagedChanges changes, AttemptOrder attempts) {
         this.context = context;
+        this.attempts = attempts;
         this.changes = changes;
         this.chains = new ChainStore(context.recorder());
         this.pending = context.catalogs().getPending();
@@ -165,24 +165,6 @@ final class TradeRules {
         rejectIfSuperseded(chain, chain.getContents());
     }
 
-    /**
-     * Lets a resend of each correction, and of each cancel with a quantity, count from the current position. A fill
-     * of quantity 0 may be the placeholder of one that has an undefined name.
-     */
-    void recordRejection(List<? extends Booking> bookings) {
-        if (!context.isAtLeastVersion3()) {
-            return;
-        }
-        for (Booking booking : bookings) {
-            if (booking instanceof Correction
-                    || (booking instanceof Fill fill
-                            && fill.execution().quantity().signum() == 0)
-                    || (booking instanceof Cancel cancel && cancel.quantity().signum() != 0)) {
-                chains.recordRejection(booking.id(), context.getPosition());
-            }
-        }
-    }
-
     void checkPendingLimits() {
         int totalCount = pending.getAll().size();
         int limit = totalCount > SHARED_PENDING_COUNT ? RESERVED_PENDING_COUNT : MAX_PENDING_COUNT;
@@ -208,6 +190,7 @@ final class TradeRules {
     }
 
     void commit() {
+        attempts.commit();
         for (FillId originalId : changedOriginalIds) {
             context.pendingFilter()
                     .updateOriginal(originalId, context.catalogs().getPending(), pending);
@@ -225,6 +208,9 @@ final class TradeRules {
         }
         pending = pending.withAmendment(new PendingAmendment(
                 context.getPosition(), context.catalogs().getLog().getTimestampMicros(), amendment));
+        if (context.isAtLeastVersion3()) {
+            pending = pending.withFirstAttempt(amendment.id(), attempts.findFirstAttempt(amendment.id()));
+        }
         deferredAmendments.add(amendment);
         changes.addBooking(amendment, List.of(), amendment.id().getEpochDay());
         changedOriginalIds.add(amendment.originalId());
@@ -301,69 +287,35 @@ final class TradeRules {
 
     /** A partial cancel is followed by a correction to the remaining quantity, which may equal the cancelled one. */
     private boolean acceptsAmendment(Chain chain, Amendment amendment) {
+        Predicate<Correction> precedesCancel = correction -> correction.id().equals(amendment.originalId())
+                || attempts.isLoggedBefore(correction.id(), amendment.id(), chain.getRootId());
         return chain.acceptsAmendment(
                 amendment,
                 () -> pending.findAmendment(amendment.id()) != null,
-                correction -> correction.id().equals(amendment.originalId()) || isLoggedBefore(correction, amendment),
+                precedesCancel,
+                step -> hasSupersedingCorrection(chain, step, precedesCancel),
                 () -> findTimeline(chain));
+    }
+
+    /** Versions 1 and 2 stored only winners, each of which may hide a correction that precedes the cancel. */
+    private boolean hasSupersedingCorrection(
+            Chain chain, ChainTimeline.Step step, Predicate<Correction> precedesCancel) {
+        FillId rootId = chain.getRootId();
+        for (int revision = 1; revision <= chain.getStoredRevision(); revision++) {
+            for (ChainTimeline.Step stored :
+                    chains.readRevision(rootId, revision).listWinner()) {
+                if (ChainTimeline.PRECEDENCE.compare(stored, step) > 0
+                        && (context.precedesVersion3(context.recorder().getChainPosition(rootId, revision))
+                                || precedesCancel.test((Correction) stored.amendment()))) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private @Nullable ChainTimeline findTimeline(Chain chain) {
         return context.isAtLeastVersion3() ? chain.getTimeline(() -> RecordedSteps.readSteps(context, chain)) : null;
-    }
-
-    /** Compares the positions at which the two were first logged, and then their indexes in a group. */
-    private boolean isLoggedBefore(Correction correction, Amendment cancel) {
-        int correctionEpochDay = context.getOriginalEpochDay(correction.id());
-        int cancelEpochDay = context.getOriginalEpochDay(cancel.id());
-        boolean isEitherRebooked = correctionEpochDay < correction.id().getEpochDay()
-                || cancelEpochDay < cancel.id().getEpochDay();
-        if (isEitherRebooked && correctionEpochDay != cancelEpochDay) {
-            // The attempts under a closed date are not recorded.
-            return correctionEpochDay < cancelEpochDay;
-        }
-        long correctionPosition = findFirstPosition(correction.id());
-        long cancelPosition = findFirstPosition(cancel.id());
-        if (correctionPosition != cancelPosition) {
-            return correctionPosition < cancelPosition;
-        }
-        if (context.isClosed(correction.id()) && context.isClosed(cancel.id())) {
-            // A replica may lack the history of that group, so the cancel stays pending.
-            return false;
-        }
-        List<FillId> memberIds = cancelPosition == context.getPosition()
-                ? stagedIds
-                : memberIdsByPosition.computeIfAbsent(cancelPosition, this::readMemberIds);
-        int index = memberIds.indexOf(correction.id());
-        return index >= 0 && index < memberIds.indexOf(cancel.id());
-    }
-
-    /** A resend counts from its first rejection. For an attached amendment of a closed date, returns an upper bound. */
-    private long findFirstPosition(FillId amendmentId) {
-        Long rejectionPosition = chains.findRejectionPosition(amendmentId);
-        if (rejectionPosition != null) {
-            return rejectionPosition;
-        }
-        PendingAmendment logged = context.catalogs().getPending().findAmendment(amendmentId);
-        if (logged != null) {
-            return logged.position();
-        }
-        if (context.isClosed(amendmentId)) {
-            return context.catalogs().getClosedDates().position();
-        }
-        HistoryEntry entry = context.recorder().findBooking(amendmentId);
-        return entry == null ? context.getPosition() : entry.position();
-    }
-
-    private List<FillId> readMemberIds(long groupPosition) {
-        List<FillId> memberIds = new ArrayList<>();
-        FillHistory.scanRecords(context.history(), groupPosition, groupPosition, record -> {
-            HistoryEntry entry = HistoryRecorder.decodeEntry(record);
-            if (entry != null && !entry.continuation() && entry.command() instanceof Trade member) {
-                memberIds.add(member.id());
-            }
-        });
-        return memberIds;
     }
 
     private boolean tryStageOnTimeline(Chain chain, Amendment amendment, Trade arrived) {
@@ -406,6 +358,7 @@ final class TradeRules {
         changes.addAll(staged);
         if (next != null) {
             chain.setTimeline(next, new ChainTimeline.Step(amendment, depth));
+            attempts.stageAttachment(amendment, chain.getRootId());
         }
         chains.addLink(amendment.id(), new ChainStore.Link(chain.getRootId(), depth));
     }

@@ -47,26 +47,27 @@ final class Transaction implements Booking.Visitor {
     /** Present if the only booking is a corporate action or its reversal. */
     private @Nullable BulkChanges bulkChanges;
 
-    private Transaction(BookingContext context, ActionRules actions) {
+    private Transaction(BookingContext context, ActionRules actions, AttemptOrder attempts) {
         this.context = context;
         this.actions = actions;
         this.changes = new StagedChanges(context);
-        this.trades = new TradeRules(context, changes);
+        this.trades = new TradeRules(context, changes, attempts);
     }
 
     /** Applies all of {@code bookings} or throws. After an overflow, it omits the pending amendments that cause one. */
     static Result applyBookings(
             BookingContext context, ActionRules actions, List<? extends Booking> bookings, String principal) {
-        Transaction transaction = new Transaction(context, actions);
+        AttemptOrder attempts = new AttemptOrder(context, bookings);
+        Transaction transaction = new Transaction(context, actions, attempts);
         try {
             return transaction.stageAndCommit(bookings, principal);
         } catch (RejectionException e) {
-            transaction.trades.recordRejection(bookings);
+            attempts.recordRejection();
             if (e.getResult().reason() != Reason.OVERFLOW || !transaction.trades.hasAttachedPending()) {
                 throw e;
             }
         }
-        Transaction retry = new Transaction(context, actions);
+        Transaction retry = new Transaction(context, actions, new AttemptOrder(context, bookings));
         retry.trades.enableOverflowChecks();
         return retry.stageAndCommit(bookings, principal);
     }

@@ -248,7 +248,7 @@ public final class Catalogs {
             clients.encode(writer);
         }
         closedDates.encode(writer);
-        pending.encode(writer);
+        pending.encode(writer, log.getVersion());
         if (log.getVersion() >= 3) {
             sources.encode(writer);
         }
@@ -271,7 +271,7 @@ public final class Catalogs {
             catalogs.clients.decode(reader);
         }
         catalogs.closedDates = ClosedDates.decode(reader);
-        catalogs.pending = PendingAmendments.decode(reader);
+        catalogs.pending = PendingAmendments.decode(reader, log.getVersion());
         if (log.getVersion() >= 3) {
             catalogs.sources = SourceCatalog.decode(reader);
         }

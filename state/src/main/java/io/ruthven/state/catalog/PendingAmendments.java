@@ -18,22 +18,31 @@ import org.jspecify.annotations.Nullable;
 /** The immutable set of amendments whose chains do not reach a fill yet. */
 public final class PendingAmendments {
     static final PendingAmendments EMPTY = new PendingAmendments(
-            new PersistentMap<>(), new PersistentMap<>(), new PersistentMap<>(), new PersistentMap<>());
+            new PersistentMap<>(),
+            new PersistentMap<>(),
+            new PersistentMap<>(),
+            new PersistentMap<>(),
+            new PersistentMap<>());
 
     private final PersistentMap<FillId, PendingAmendment> byId;
     private final PersistentMap<FillId, PersistentMap<FillId, Amendment>> byOriginalId;
     private final PersistentMap<Integer, Integer> countsBySource;
     private final PersistentMap<Integer, Integer> countsByInstrument;
 
+    /** Has only the attempts that a {@link PendingAmendment#position} does not tell. They outlive their dates' history. */
+    private final PersistentMap<FillId, Attempt> firstAttemptsById;
+
     private PendingAmendments(
             PersistentMap<FillId, PendingAmendment> byId,
             PersistentMap<FillId, PersistentMap<FillId, Amendment>> byOriginalId,
             PersistentMap<Integer, Integer> countsBySource,
-            PersistentMap<Integer, Integer> countsByInstrument) {
+            PersistentMap<Integer, Integer> countsByInstrument,
+            PersistentMap<FillId, Attempt> firstAttemptsById) {
         this.byId = byId;
         this.byOriginalId = byOriginalId;
         this.countsBySource = countsBySource;
         this.countsByInstrument = countsByInstrument;
+        this.firstAttemptsById = firstAttemptsById;
     }
 
     public int getCount() {
@@ -54,6 +63,14 @@ public final class PendingAmendments {
 
     public @Nullable PendingAmendment findAmendment(FillId id) {
         return byId.get(id);
+    }
+
+    /** Returns null unless {@code id} is pending. */
+    public @Nullable Attempt findFirstAttempt(FillId id) {
+        PendingAmendment pending = byId.get(id);
+        return pending == null
+                ? null
+                : Objects.requireNonNullElse(firstAttemptsById.get(id), new Attempt(pending.position(), 0));
     }
 
     public boolean awaitsOriginal(FillId originalId) {
@@ -102,7 +119,16 @@ public final class PendingAmendments {
                 byId.put(amendment.id(), pending),
                 byOriginalId.put(originalId, getSiblings(originalId).put(amendment.id(), amendment)),
                 addToCount(countsBySource, amendment.id().source(), 1),
-                addToCount(countsByInstrument, amendment.instrumentId(), 1));
+                addToCount(countsByInstrument, amendment.instrumentId(), 1),
+                firstAttemptsById);
+    }
+
+    /** Requires that {@code id} is pending. */
+    public PendingAmendments withFirstAttempt(FillId id, Attempt attempt) {
+        return attempt.equals(findFirstAttempt(id))
+                ? this
+                : new PendingAmendments(
+                        byId, byOriginalId, countsBySource, countsByInstrument, firstAttemptsById.put(id, attempt));
     }
 
     public PendingAmendments withoutAmendment(Amendment amendment) {
@@ -112,17 +138,29 @@ public final class PendingAmendments {
                 byId.remove(amendment.id()),
                 siblings.size() == 0 ? byOriginalId.remove(originalId) : byOriginalId.put(originalId, siblings),
                 addToCount(countsBySource, amendment.id().source(), -1),
-                addToCount(countsByInstrument, amendment.instrumentId(), -1));
+                addToCount(countsByInstrument, amendment.instrumentId(), -1),
+                firstAttemptsById.remove(amendment.id()));
     }
 
-    void encode(ByteWriter writer) {
+    void encode(ByteWriter writer, int version) {
         writer.writeList(byId.values(), PendingAmendment::encodeWithChecks);
+        if (version >= 3) {
+            for (PendingAmendment pending : byId.values()) {
+                Objects.requireNonNull(findFirstAttempt(pending.amendment().id()))
+                        .encode(writer);
+            }
+        }
     }
 
-    static PendingAmendments decode(ByteReader reader) {
+    static PendingAmendments decode(ByteReader reader, int version) {
         PendingAmendments amendments = EMPTY;
         for (PendingAmendment pending : reader.readList(PendingAmendment::decode)) {
             amendments = amendments.withAmendment(pending);
+        }
+        if (version >= 3) {
+            for (PendingAmendment pending : amendments.getAll()) {
+                amendments = amendments.withFirstAttempt(pending.amendment().id(), Attempt.decode(reader));
+            }
         }
         return amendments;
     }
