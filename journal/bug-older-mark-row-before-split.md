@@ -25,3 +25,21 @@ and the version's leaves no mark, so reports name the instrument until a new one
 **Fault of the first version.** A model tester's close of 20:00 in New York had UTC timestamps of the next date, and lost its mark. A time in UTC is now read in the
 offset of `--as-of` (`ValuationTest.rowInUtcHasTheDateOfTheMarketsOffset`).
 That moved daily bars, which are dated midnight UTC, to the previous date, as another model tester found. Midnight now keeps its date (`rowAtMidnightInUtcKeepsItsDate`).
+
+## Midnight as a real time
+
+A third model tester showed that this misdates 20:00 in New York's summer, the end of the extended session. Both forms were reproduced on real processes, with a 2-for-1 split of June 3:
+
+| Rows at `2026-06-03T00:00:00Z` | Result | Now | Test in `ValuationTest` |
+| --- | --- | --- | --- |
+| All, with `--as-of` at that time | No mark | The mark is converted | `midnightInUtcThatEndsTheVersionsDateIsATimeUnlessItFollowsTheObservation` |
+| One, among the last trades of the next morning | The old mark on the new quantity: a profit of 10,000 for 0 | No mark, or a refusal | `midnightAmongOtherTimesInUtcIsATime` |
+
+Midnight is now a date only in a column whose UTC times are all midnight, and not if it falls on the version's date at or before `--as-of`.
+The tester's advice, to convert whenever the written date is after the version's, misses the second form. It would also divide tomorrow's bar a second time if a
+script's `--as-of` were a day behind.
+
+**Cost.** A daily bar at midnight among real UTC times loses its mark on its ex-date, if `--as-of` has a negative offset.
+A file that has only yesterday's 20:00 prices is identical to today's bars, so `--as-of` decides, as it does for a file without dates.
+
+`rowAtMidnightInUtcKeepsItsDate` fails without its fix. `rowDatesSurviveRestartsAndBases` fails if the row's date is not applied, and if it is not saved.

@@ -11,6 +11,7 @@ import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.command.Split;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
@@ -49,7 +50,8 @@ final class MarksDateCheck {
 
     private static final Pattern UTC_TIME = Pattern.compile(".*:.*(Z|\\+00(:?00)?)");
 
-    private record RowDate(LocalDate date, String location) {}
+    /** {@code date} applies if every UTC time in the column is midnight, and {@code marketDate} otherwise. */
+    private record RowDate(LocalDate date, LocalDate marketDate, String location) {}
 
     /** The date that the cluster gives all marks of the version. */
     private final LocalDate versionDate;
@@ -60,6 +62,7 @@ final class MarksDateCheck {
     private final @Nullable OffsetDateTime asOf;
     private final OffsetDateTime now;
 
+    private boolean hasUtcTimeOfDay;
     private @Nullable LocalDate latestDate;
     private @Nullable CsvException latestDateError;
 
@@ -89,9 +92,7 @@ final class MarksDateCheck {
             }
             return;
         }
-        if (!date.equals(versionDate)) {
-            otherDatesByInstrumentId.put(instrumentId, new RowDate(date, describeLocation.get()));
-        }
+        recordDate(instrumentId, date, findUtcTime(field));
         LocalDate localDate = findLocalDate(field).orElse(date);
         if (latestDate == null || localDate.isAfter(latestDate)) {
             latestDate = localDate;
@@ -103,8 +104,8 @@ final class MarksDateCheck {
     /** Returns, by instrument ID, the dates of the rows that do not have the version's date. */
     Map<Integer, LocalDate> getOtherDates() {
         return otherDatesByInstrumentId.entrySet().stream()
-                .collect(Collectors.toMap(
-                        Map.Entry::getKey, entry -> entry.getValue().date()));
+                .filter(entry -> !resolveDate(entry.getValue()).equals(versionDate))
+                .collect(Collectors.toMap(Map.Entry::getKey, entry -> resolveDate(entry.getValue())));
     }
 
     /** Call it after the last row. {@code splits} supplies the booked splits. */
@@ -121,9 +122,9 @@ final class MarksDateCheck {
             LocalDate exDate = booked.action().id().tradeDate();
             String subject = "instrument " + instrumentId + " has a split on " + exDate;
             RowDate row = otherDatesByInstrumentId.get(instrumentId);
-            if (row != null && row.date().isBefore(exDate) != versionDate.isBefore(exDate)) {
+            if (row != null && resolveDate(row).isBefore(exDate) != versionDate.isBefore(exDate)) {
                 throw new UsageException(
-                        row.location() + ": " + subject + ", and the row has the date " + row.date()
+                        row.location() + ": " + subject + ", and the row has the date " + resolveDate(row)
                                 + " but the version " + versionDate
                                 + "; load that row in a base version with its own --as-of, or pass --ignore-column for the dates if it has the version's units");
             }
@@ -168,6 +169,37 @@ final class MarksDateCheck {
         }
     }
 
+    /**
+     * A time in UTC takes the market's offset from {@code asOf}. Midnight may instead be the date of a daily bar, unless it is in
+     * the evening of the version's date and not after {@code asOf}.
+     */
+    private void recordDate(int instrumentId, LocalDate writtenDate, @Nullable Instant utcTime) {
+        LocalDate date = writtenDate;
+        LocalDate marketDate = writtenDate;
+        if (asOf != null && utcTime != null) {
+            marketDate = LocalDate.ofInstant(utcTime, asOf.getOffset());
+            hasUtcTimeOfDay |= !utcTime.truncatedTo(ChronoUnit.DAYS).equals(utcTime);
+            if (marketDate.equals(versionDate) && !utcTime.isAfter(asOf.toInstant())) {
+                date = marketDate;
+            }
+        }
+        if (!date.equals(versionDate) || !marketDate.equals(versionDate)) {
+            otherDatesByInstrumentId.put(instrumentId, new RowDate(date, marketDate, describeLocation.get()));
+        }
+    }
+
+    private LocalDate resolveDate(RowDate row) {
+        return hasUtcTimeOfDay ? row.marketDate() : row.date();
+    }
+
+    private static @Nullable Instant findUtcTime(CsvField field) {
+        try {
+            return UTC_TIME.matcher(field.getText()).matches() ? field.getInstant() : null;
+        } catch (CsvException e) {
+            return null;
+        }
+    }
+
     /** Returns the date on this machine of a time that has an offset. */
     private Optional<LocalDate> findLocalDate(CsvField field) {
         try {
@@ -179,15 +211,10 @@ final class MarksDateCheck {
         }
     }
 
-    /** Returns the date as it is written, except that a time in UTC other than midnight takes the market's offset from {@code asOf}. */
-    private @Nullable LocalDate findDate(CsvField field) {
+    /** Returns the date as it is written. */
+    private static @Nullable LocalDate findDate(CsvField field) {
         try {
             String text = field.getText();
-            if (asOf != null
-                    && UTC_TIME.matcher(text).matches()
-                    && !field.getInstant().truncatedTo(ChronoUnit.DAYS).equals(field.getInstant())) {
-                return field.getInstant().atOffset(asOf.getOffset()).toLocalDate();
-            }
             return text.contains(":") ? LocalDate.parse(text.split("[ T]", 2)[0]) : field.getDate();
         } catch (CsvException | DateTimeParseException e) {
             return null;
