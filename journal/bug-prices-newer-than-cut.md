@@ -53,3 +53,20 @@ them refuses every offline intraday report. `smallSplitThatNoInputListsKeepsTheC
 
 The first version applied the two offline rules always, and a model tester lost the firm's figures in `risk watch` at a real fall of 20%. They now apply only
 if the cluster was not asked (`ValuationTest.crashOfAShareKeepsItsFiguresIfTheClusterHasNoLaterSplit`). A split that nobody has booked is then a price move, as before.
+
+## `--splits` and the offline rule
+
+A model tester found that a real fall of over 20% made an offline report `incomplete`, and that `--splits`, which its message names, did not help. Reproducing it on real processes
+showed a second fault: with `--splits`, `risk var` did not ask the cluster at all. So the crash also stopped a report that had a cluster, and a file that lacked a later
+10-for-9 split gave a value at risk of 810 for 900, with the status `ok`.
+
+The cluster is now always asked, and a later split that the file lacks makes the checks strict for its column alone (`ValuationTest.splitsFileHidesNoSplitThatIsBookedAfterTheCut`).
+Without a cluster, a file with the column `cut_status` turns the offline rule off (`reportWithoutTheCutsClusterKeepsItsFiguresAfterACrashIfTheSplitsFileCoversLaterSplits`).
+
+| Option, judged by reasoning | Why not |
+| --- | --- |
+| Undo the offline rule | A history that ends the day before the cut and is adjusted for a later 2-for-1 split would halve the figures again |
+| Trust any `--splits` file | The same, for every script of release 0.2.0, whose files could not list later splits |
+| Ask every offline report with absolute changes for that statement | It is the only rule that covers a small split, since a cut and its list are written before that split exists. It stops every documented offline report on a future |
+
+**Cost.** `--splits` with a configuration takes one connection, or 5 s if the cluster is down. Without a cluster and that column, a crash still cannot be told from a split, and is `incomplete`.

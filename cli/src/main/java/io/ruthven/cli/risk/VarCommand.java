@@ -60,7 +60,7 @@ final class VarCommand extends BaseCommand {
             names = "--splits",
             paramLabel = "FILE",
             description =
-                    "The splits up to the cut and the last price, with the columns of 'load splits' (default: those saved beside the cut, else the cluster's).")
+                    "All splits of the cut and of the prices, with the columns of 'load splits' and cut_status, which is 'later' for those after the cut (default: those saved beside the cut, else the cluster's).")
     private @Nullable Path splitsFile;
 
     @Option(
@@ -82,10 +82,12 @@ final class VarCommand extends BaseCommand {
         RiskSettings settings = riskOptions.toSettings();
         MarketDataFiles marketDataFiles = riskOptions.toMarketDataFiles();
         Cut cut = CutFile.readCut(cutFile);
-        SplitHistory splits = splitsFile == null
-                ? addLaterSplits(findSplits(cut), cut)
-                : SplitHistory.readFile(splitsFile, marketDataFiles.options(), cut)
-                        .withLaterPricesCovered();
+        SplitHistory splits = addLaterSplits(
+                splitsFile == null
+                        ? findSplits(cut)
+                        : SplitHistory.readFile(splitsFile, marketDataFiles.options(), cut)
+                                .withLaterPricesCovered(),
+                cut);
         MarketData marketData = new MarketData(marketDataFiles, CutDates.of(cut).findLastPriceDate());
         RiskReport report = computeReport(cut, splits, marketData, settings);
         EndOfDayBaseline baseline = readBaseline(cut, report);

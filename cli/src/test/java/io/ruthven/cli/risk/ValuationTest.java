@@ -30,11 +30,14 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Values 100 shares, bought at 100 on March 2, around splits, opening positions and ends of day. */
 class ValuationTest {
+    private static final String SPLITS_HEADER = "trade_date,instrument_id,numerator,denominator";
+
     @TempDir
     Path directory;
 
@@ -203,6 +206,69 @@ class ValuationTest {
         loadSplit("2026-03-03", 2);
 
         assertThat(getFirmFigure("profit")).isEqualTo("0");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20:00, 0", "22:30, 0", "16:00, null"})
+    void midnightInUtcThatEndsTheVersionsDateIsATimeUnlessItFollowsTheObservation(String time, String expectedProfit) {
+        loadCsv(
+                "marks",
+                "instrument_id,mark,timestamp\n1,100,2026-03-03T00:00:00Z\n",
+                "--marks-version=close",
+                "--as-of=2026-03-02T" + time + ":00-04:00");
+        loadSplit("2026-03-03", 2);
+
+        assertThat(getFirmFigure("profit")).isEqualTo(expectedProfit);
+    }
+
+    @Test
+    void midnightAmongOtherTimesInUtcIsATime() {
+        loadCsv("instruments", "instrument_id,symbol,multiplier\n2,OIL,1\n");
+        String marks = "instrument_id,mark,timestamp\n1,100,2026-03-03T00:00:00Z\n2,7,2026-03-03T12:59:00Z\n";
+        String asOf = "--as-of=2026-03-03T09:00:00-04:00";
+        loadCsv("marks", marks, "--marks-version=before", asOf);
+        loadSplit("2026-03-03", 2);
+
+        assertThat(getFirmFigure("profit")).isEqualTo("null");
+        assertThat(cluster.loadCsv("marks", marks, "--marks-version=after", asOf)
+                        .assertExitStatus(2)
+                        .err())
+                .contains("line 2", "the row has the date 2026-03-02");
+    }
+
+    @Test
+    void reportWithoutTheCutsClusterKeepsItsFiguresAfterACrashIfTheSplitsFileCoversLaterSplits() throws IOException {
+        loadCsv("marks", "instrument_id,mark\n1,50\n", "--marks-version=crash");
+        String model = "--model=" + cluster.writeCsv("model", "symbol,price_change\nACME,absolute\n");
+        String earlierSplits = "--splits=" + cluster.writeCsv("earlier", SPLITS_HEADER + "\n");
+        String allSplits = "--splits=" + cluster.writeCsv("all", SPLITS_HEADER + ",cut_status\n");
+
+        assertThat(getFirmFigure("profit", model, earlierSplits)).isEqualTo("-5000");
+        stopCluster();
+        startCluster();
+        assertThat(runReport(model, allSplits).at("/firm/var").asDouble()).isEqualTo(100);
+        assertThat(runReport(model, earlierSplits).toString()).contains("\"incomplete\"", "cut_status");
+    }
+
+    @Test
+    void splitsFileHidesNoSplitThatIsBookedAfterTheCut() throws IOException {
+        loadCsv("marks", "instrument_id,mark\n1,110\n", "--marks-version=close");
+        Files.writeString(
+                directory.resolve("prices.csv"), "date,ACME\n2026-02-26,110\n2026-02-27,100\n2026-03-02,100\n");
+        String model =
+                "--model=" + cluster.writeCsv("model", "symbol,price_change,split_adjusted\nACME,absolute,yes\n");
+        String earlierSplits = "--splits=" + cluster.writeCsv("earlier", SPLITS_HEADER + "\n");
+        String allSplits =
+                "--splits=" + cluster.writeCsv("all", SPLITS_HEADER + ",cut_status\n2026-03-03,1,11,10,later\n");
+        cluster.runJson("cut", "create", "--output", directory.resolve("book.cut"));
+        loadCsv("instruments", "instrument_id,symbol,multiplier\n2,OIL,1\n");
+        loadCsv("splits", SPLITS_HEADER + ",booking_id,reason\n2026-03-03,2,11,10,S2,dividend\n");
+        assertThat(runReport(model, earlierSplits).get("status").asString()).isEqualTo("ok");
+
+        loadCsv("splits", SPLITS_HEADER + ",booking_id,reason\n2026-03-03,1,11,10,S1,dividend\n");
+
+        assertThat(runReport(model, earlierSplits).toString()).contains("\"incomplete\"", "cut_status");
+        assertThat(runReport(model, allSplits).at("/firm/var").doubleValue()).isCloseTo(1100, within(1e-9));
     }
 
     @Test

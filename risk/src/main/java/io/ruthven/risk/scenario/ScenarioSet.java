@@ -111,10 +111,10 @@ public final class ScenarioSet {
         if (key.method() == Method.ABSOLUTE && !Objects.equals(key.model().splitAdjusted(), false)) {
             requireCutUnits(key, mark, instrument.multiplier().compareTo(BigDecimal.ONE) == 0);
         }
-        if (key.method() != Method.SUPPLIED
-                && !areLaterSplitsKnown
-                && !Objects.equals(key.model().splitAdjusted(), true)) {
-            requireNoJumpAfterMark(new Holding(key, mark.doubleValue()));
+        if (key.method() != Method.SUPPLIED && !Objects.equals(key.model().splitAdjusted(), true)) {
+            if (!areSplitsListed(key)) {
+                requireNoJumpAfterMark(new Holding(key, mark.doubleValue()));
+            }
             requireNoLaterSplitInScenarios(key);
         }
         BigDecimal factor = switch (key.method()) {
@@ -154,6 +154,11 @@ public final class ScenarioSet {
                             .computeIfAbsent(key.columnIndex(), column -> new ArrayList<>())
                             .addAll(splits));
         }
+    }
+
+    /** Returns whether the list of splits is stated to be complete, and the cluster has no other for the column of {@code key}. */
+    private boolean areSplitsListed(SeriesKey key) {
+        return areLaterSplitsKnown && !laterSplitsByColumn.containsKey(key.columnIndex());
     }
 
     /** If there is none, {@link #getScenarios} states the cause. */
@@ -244,12 +249,12 @@ public final class ScenarioSet {
         PriceSteps steps = readSteps(key);
         double convertedMark = mark.doubleValue() / computeLaterRatio(key);
         if (steps.computeDistanceToLastStep(convertedMark)
-                > (areLaterSplitsKnown || endsEarlier ? MAX_RELATED_MARK_DISTANCE : CLOSE_TOLERANCE)
+                > (areSplitsListed(key) || endsEarlier ? MAX_RELATED_MARK_DISTANCE : CLOSE_TOLERANCE)
                                 * Math.abs(convertedMark)
                         + (needsClose ? 0 : steps.computeMaxDifference())) {
             throw marketData.prices.createError(
                     "the price of " + dates.getLastDate() + " differs from the mark " + mark.toPlainString()
-                            + ", so the history may be adjusted for a split after the cut; state split_adjusted no in --model, or list all splits in --splits, the later ones with cut_status later");
+                            + ", so the history may be adjusted for a split after the cut; state split_adjusted no in --model, or list all splits in --splits, with a column cut_status that is later for any after the cut");
         }
     }
 

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * @param unlistedIds the instruments that may have a split of state machine version 1 that {@code entries} lacks
  * @param retiredSymbols by ID, the instruments of {@code entries} that are retired; a symbol that is not known is empty
  * @param coversLaterPrices whether {@code entries} also has every split between the cut and the last row of the prices
- * @param bookedAfterCut null if the cluster was not asked. They convert nothing, since a price file may precede them, but put it in doubt
+ * @param bookedAfterCut the later splits that {@code entries} lacks, or null if they are unknown. They convert nothing, since a price file may precede them, but put it in doubt
  */
 public record SplitHistory(
         boolean isKnown,
@@ -88,8 +88,16 @@ public record SplitHistory(
         return new SplitHistory(isKnown, entries, unlistedIds, retiredSymbols, true, bookedAfterCut);
     }
 
-    public SplitHistory withBookedAfterCut(List<Entry> splits) {
-        return new SplitHistory(isKnown, entries, unlistedIds, retiredSymbols, coversLaterPrices, splits);
+    /** Leaves out those of {@code splits} whose instrument and ex-date a list that covers the later prices has. */
+    public SplitHistory withBookedAfterCut(@Nullable List<Entry> splits) {
+        Map<Integer, List<Entry>> listed = coversLaterPrices ? groupByInstrumentId() : Map.of();
+        List<Entry> unlisted = splits == null
+                ? null
+                : splits.stream()
+                        .filter(split -> listed.getOrDefault(split.instrumentId, List.of()).stream()
+                                .noneMatch(entry -> entry.exDate.equals(split.exDate)))
+                        .toList();
+        return new SplitHistory(isKnown, entries, unlistedIds, retiredSymbols, coversLaterPrices, unlisted);
     }
 
     /** Returns this history for the positions of {@code tradeDate}, which no later split has changed. */
@@ -144,11 +152,14 @@ public record SplitHistory(
         Path file = getSidecarFile(cutFile);
         return Files.isRegularFile(file)
                         && Files.readString(file, StandardCharsets.ISO_8859_1).contains(cut.getChecksum())
-                ? readFile(file, CsvOptions.DEFAULT, cut)
+                ? readFile(file, CsvOptions.DEFAULT, cut).withBookedAfterCut(null)
                 : UNKNOWN;
     }
 
-    /** Reads the columns of {@code load splits}. A row with only an instrument stands for an unlisted action. */
+    /**
+     * Reads the columns of {@code load splits}. A row with only an instrument stands for an unlisted action. Only a file with the
+     * column {@code cut_status} can list the splits after the cut, and so states that there are no others.
+     */
     public static SplitHistory readFile(Path file, CsvOptions options, Cut cut) {
         ReferenceIndex instruments = ReferenceIndex.ofInstruments(cut::decodeInstruments);
         try (CsvInput input = CsvInput.open(
@@ -182,7 +193,8 @@ public record SplitHistory(
                         denominator.getInt(1, Integer.MAX_VALUE),
                         !status.equals(LATER_STATUS)));
             }
-            return new SplitHistory(true, entries, unlistedIds, retiredSymbols);
+            return new SplitHistory(
+                    true, entries, unlistedIds, retiredSymbols, false, cutStatus.isPresent() ? List.of() : null);
         }
     }
 
