@@ -229,9 +229,15 @@ final class ReportBooker {
     private static String describeFailure(Command command, Result result) {
         String description = result.status().getLabel() + ": " + result.reason().getDescription();
         return result.reason() == Reason.AMBIGUOUS_ALIAS
-                ? description + "; book it with ruthven load fills as "
-                        + MappedReport.listMembers(command).get(0).id().text()
-                        + " if it is missing, and dismiss it; if OrderID varies for one order, add 37 to RuthvenIgnoredTags"
+                ? description + "; book it with ruthven load fills "
+                        + (result.status() == Status.CONFLICT
+                                ? "under a new ID"
+                                : "as "
+                                        + MappedReport.listMembers(command)
+                                                .get(0)
+                                                .id()
+                                                .text())
+                        + " if it is missing, and dismiss it; if OrderID (37), ClOrdID (11) or CumQty (14) varies for one execution, add its tag to RuthvenIgnoredTags"
                 : description;
     }
 

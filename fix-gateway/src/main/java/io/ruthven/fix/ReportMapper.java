@@ -259,7 +259,7 @@ final class ReportMapper {
                 isFill ? ownCodeIndex : getSideIndex(body, shortenId(body.getText(Tags.EXEC_REF_ID))),
                 ownCodeIndex,
                 codes,
-                orderTag.isEmpty() || isOrderInId ? AliasCheck.UNKNOWN_ORDER : hashOrder(body.findText(orderTag.get())),
+                orderTag.isEmpty() || isOrderInId ? AliasCheck.UNKNOWN_ORDER : hashOrder(body, orderTag.get()),
                 isFill && checks.isStated(body, Tags.CUM_QTY)
                         ? Double.hashCode(body.getDecimal(Tags.CUM_QTY).doubleValue())
                         : 0,
@@ -281,9 +281,11 @@ final class ReportMapper {
         return action == Action.CANCEL ? body.getText(Tags.EXEC_ID) : shortenId(body.getText(Tags.EXEC_ID));
     }
 
-    private long hashOrder(String order) {
-        return ByteBuffer.wrap(orderDigest.digest(order.getBytes(StandardCharsets.ISO_8859_1)))
+    /** The hash of an OrderID is positive, and that of a ClOrdID negative. */
+    private long hashOrder(FieldList body, int tag) {
+        long hash = ByteBuffer.wrap(orderDigest.digest(body.findText(tag).getBytes(StandardCharsets.ISO_8859_1)))
                 .getLong();
+        return tag == Tags.ORDER_ID ? hash & Long.MAX_VALUE : hash | Long.MIN_VALUE;
     }
 
     private Group mapLegs(Action action, FieldList body, LocalDate tradeDate, IdSides sides) {

@@ -253,6 +253,27 @@ class ReportBookerTest {
         assertThat(cluster.appliedIds).containsExactly("E1:5", "C2:5");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "37=A,37=B,1",
+        "37=A,43=Y|37=B,1",
+        "11=A,11=B,1",
+        "37=A|14=100,37=A|14=200,1",
+        "37=A|11=A|14=100,97=Y|37=A|11=B|14=100.0,0",
+        "37=A|11=B|14=100,11=B,0",
+        "11=B,37=A|11=B,0",
+        "37=A,37=NONE,0"
+    })
+    void equalFillOfAnotherExecutionUnderTheSameSideIsUnbooked(String first, String second, int expectedCount)
+            throws Exception {
+        assertThat(bookReports(createBooker(), first + "|" + FILL, second + "|" + FILL, first + "|" + FILL))
+                .hasSize(expectedCount)
+                .allMatch(reason -> reason.contains("another order") && reason.contains("under a new ID"));
+        assertThat(bookReports(createBooker("RuthvenIgnoredTags=11,14,37"), second + "|" + FILL))
+                .isEmpty();
+        assertThat(cluster.appliedIds).containsExactly("E1:1");
+    }
+
     @Test
     void earlyCancelOfAnotherOrderStaysListed() throws Exception {
         GatewayStore store =

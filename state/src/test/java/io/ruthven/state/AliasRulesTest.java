@@ -47,6 +47,34 @@ class AliasRulesTest {
         state.assertCutIsRebuiltExactly();
     }
 
+    @ParameterizedTest
+    @CsvSource({"1,2,10", "-1,-2,10", "1,2,7"})
+    void otherOrderUnderTheSameIdentityIsAConflictAndCancelsNothing(long firstOrder, long secondOrder, int quantity) {
+        long position = state.requireApplied(createGroup(firstOrder, false, createFill("E:5", 10)));
+        Group second = createGroup(secondOrder, true, createFill("E:5", quantity));
+        Cancel cancel = new Cancel(createId("C:5"), createId("E:5"), 0, 0, false, BigDecimal.TEN);
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(state.admitCommand(second)).isEmpty();
+            assertThat(state.applyCommand(second))
+                    .isEqualTo(new Result(Status.CONFLICT, position, Reason.AMBIGUOUS_ALIAS));
+            state.restartMachine(3);
+        }
+        state.requireRejected(createGroup(secondOrder, true, cancel), Reason.AMBIGUOUS_ALIAS, position);
+        state.requireApplied(createGroup(firstOrder, true, cancel));
+        state.assertCutIsRebuiltExactly();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,1", "0,1", "1,0", "1,-2"})
+    void repeatWithoutAContradictingOrderIsADuplicate(long firstOrder, long secondOrder) {
+        long position = state.requireApplied(createGroup(firstOrder, false, createFill("E:5", 10)));
+        Group repeat = createGroup(secondOrder, false, createFill("E:5", 10));
+
+        assertThat(state.admitCommand(repeat)).contains(Result.ofDuplicate(position));
+        assertThat(state.applyCommand(repeat)).isEqualTo(Result.ofDuplicate(position));
+    }
+
     @Test
     void repeatOfTheSameOrderHasTheResultOfAResend() {
         long position = state.requireApplied(createGroup(1, false, createFill("E:5#1", 10), createFill("E:5#2", 20)));

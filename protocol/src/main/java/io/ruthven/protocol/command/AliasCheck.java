@@ -12,7 +12,7 @@ import java.util.List;
  * @param codeIndex the index of that character in the ID's text
  * @param ownCodeIndex its index in a member's own ID, which differs only for an amendment
  * @param codes the equivalent characters, which may include the ID's own
- * @param orderHash identifies the execution's order, or {@link #UNKNOWN_ORDER}
+ * @param orderHash identifies the execution's order, or {@link #UNKNOWN_ORDER}; its sign is the type of the order's ID
  * @param progressHash differs between two fills of one order, like their cumulative quantities; 0 if unknown
  * @param assumesSameOrder whether the booking that the group repeats or amends counts as its own order's if either
  *     order is unknown
@@ -49,6 +49,11 @@ public record AliasCheck(
     public List<FillId> listOwnAliases(Booking member) {
         return new AliasCheck(ownCodeIndex, ownCodeIndex, codes, orderHash, progressHash, assumesSameOrder)
                 .listAliases(member.id());
+    }
+
+    /** Returns whether both orders are known by the same type of ID, and differ. */
+    public boolean contradictsOrder(long otherOrderHash) {
+        return orderHash != otherOrderHash && Long.signum(orderHash) == Long.signum(otherOrderHash);
     }
 
     public AliasCheck withoutAssumedOrder() {

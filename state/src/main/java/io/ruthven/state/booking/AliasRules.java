@@ -5,6 +5,7 @@ import io.ruthven.protocol.command.AliasCheck;
 import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Cancel;
+import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
@@ -13,10 +14,13 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Compares a group whose identities are new with the bookings under its aliases. The first member decides. */
+/** Compares a group with the bookings under its identities and their aliases. The first member decides. */
 final class AliasRules {
     /** This revision of an identity holds the order hash and progress hash of the first group that stated it. No chain reaches it. */
     static final int ORDER_REVISION = Integer.MAX_VALUE - 1;
+
+    /** This revision of a booked identity exists once another execution has stated the identity too. */
+    static final int CONFLICT_REVISION = Integer.MAX_VALUE - 2;
 
     private final HistoryRecorder recorder;
     private final Group group;
@@ -24,12 +28,19 @@ final class AliasRules {
     private final Booking firstMember;
     private final List<FillId> aliases;
 
-    AliasRules(HistoryRecorder recorder, Group group, AliasCheck check) {
+    private AliasRules(HistoryRecorder recorder, Group group, AliasCheck check) {
         this.recorder = recorder;
         this.group = group;
         this.check = check;
         firstMember = group.members().get(0);
         aliases = check.listAliases(AliasCheck.getAliasedId(firstMember));
+    }
+
+    /** Returns null unless {@code command} has an alias check. */
+    static @Nullable AliasRules fromCommand(HistoryRecorder recorder, @Nullable Command command) {
+        return command instanceof Group group && group.aliasCheck() != null
+                ? new AliasRules(recorder, group, group.aliasCheck())
+                : null;
     }
 
     /** Returns whether the pending {@code amendment} must not attach to its original. */
@@ -41,6 +52,24 @@ final class AliasRules {
                 : findOrderHash(context.recorder(), amendment.id());
         return orderHash != null
                 && areKnownAndDifferent(orderHash, findOrderHash(context.recorder(), amendment.originalId()));
+    }
+
+    /** Returns whether the group, whose identities are booked, states another order or progress than its booking. */
+    boolean isOtherExecution() {
+        return hasOtherExecution(firstMember.id());
+    }
+
+    /** Does {@link #isOtherExecution()} with the value of the first member's {@link #ORDER_REVISION}. */
+    boolean isOtherExecution(ByteReader order) {
+        return check.contradictsOrder(order.readLong())
+                || areKnownAndDifferent(check.progressHash(), (long) order.readInt());
+    }
+
+    /** Requires {@link #isOtherExecution()}. */
+    void recordConflict() {
+        if (!hasConflict(firstMember.id())) {
+            recorder.recordChain(firstMember.id(), CONFLICT_REVISION, writer -> writer.writeLong(check.orderHash()));
+        }
     }
 
     /** Returns the booking because of which the group must not apply, if there is one. */
@@ -64,13 +93,7 @@ final class AliasRules {
     Group findRepeatedGroup(HistoryEntry conflicting) {
         FillId alias = ((Booking) conflicting.command()).id();
         boolean isSameOrder = hasStatedOrder(alias) || (check.assumesSameOrder() && !hasOtherOrder(alias));
-        Long progressHash = recorder.findChain(alias, ORDER_REVISION, reader -> {
-            reader.skip(Long.BYTES);
-            return (long) reader.readInt();
-        });
-        if (!isSameOrder
-                || firstMember instanceof Amendment
-                || areKnownAndDifferent(check.progressHash(), progressHash)) {
+        if (!isSameOrder || firstMember instanceof Amendment || hasOtherExecution(alias)) {
             return null;
         }
         return new Group(group.members().stream()
@@ -116,7 +139,7 @@ final class AliasRules {
         }
         boolean hasUsedAlias = aliases.stream().anyMatch(this::isFillOrRejected);
         return hasOtherOrder(originalId)
-                ? hasUsedAlias || !check.assumesSameOrder() || !isQuantityCancel(firstMember)
+                ? hasUsedAlias || hasConflict(originalId) || !check.assumesSameOrder() || !isQuantityCancel(firstMember)
                 : hasUsedAlias && !check.assumesSameOrder();
     }
 
@@ -138,6 +161,14 @@ final class AliasRules {
 
     private boolean hasOtherOrder(FillId id) {
         return areKnownAndDifferent(check.orderHash(), findOrderHash(recorder, id));
+    }
+
+    private boolean hasOtherExecution(FillId id) {
+        return Boolean.TRUE.equals(recorder.findChain(id, ORDER_REVISION, this::isOtherExecution));
+    }
+
+    private boolean hasConflict(FillId id) {
+        return recorder.findChain(id, CONFLICT_REVISION, ByteReader::readLong) != null;
     }
 
     private static boolean areKnownAndDifferent(long hash, @Nullable Long otherHash) {

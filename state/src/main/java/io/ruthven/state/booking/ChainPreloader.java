@@ -96,13 +96,21 @@ final class ChainPreloader {
     private void preloadAliases(Booking booking, AliasCheck check, List<CompletableFuture<?>> reads) {
         FillId id = AliasCheck.getAliasedId(booking);
         List<FillId> aliases = check.listAliases(id);
+        if (recorder.mayBeBooked(booking.id())) {
+            preloadOrders(booking.id(), reads);
+        }
         if (booking instanceof Amendment || aliases.stream().anyMatch(recorder::mayBeBooked)) {
-            reads.add(preloadRecord(id, AliasRules.ORDER_REVISION));
+            preloadOrders(id, reads);
             for (FillId alias : aliases) {
                 reads.add(preloadChain(alias));
                 reads.add(preloadRecord(alias, AliasRules.ORDER_REVISION));
             }
         }
+    }
+
+    private void preloadOrders(FillId id, List<CompletableFuture<?>> reads) {
+        reads.add(preloadRecord(id, AliasRules.ORDER_REVISION));
+        reads.add(preloadRecord(id, AliasRules.CONFLICT_REVISION));
     }
 
     private CompletableFuture<Void> preloadRoot(FillId id) {

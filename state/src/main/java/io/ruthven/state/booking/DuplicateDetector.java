@@ -1,6 +1,7 @@
 package io.ruthven.state.booking;
 
 import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.history.HistoryEntry;
@@ -154,8 +155,22 @@ final class DuplicateDetector {
                     }
                     Result result = IdentityCheck.findResult(
                             bookings, originals, context.catalogs().getClosedDates());
-                    return result == null ? COMPLETED : setResult(commandIndex, bookings, result);
+                    return result == null ? COMPLETED : resolveRepeat(commandIndex, bookings, result);
                 });
+    }
+
+    /** Another execution with a booked identity is logged, because its conflict affects later cancels. */
+    private CompletableFuture<Void> resolveRepeat(int commandIndex, List<? extends Booking> bookings, Result result) {
+        AliasRules aliasRules = AliasRules.fromCommand(context.recorder(), batch.getCommand(commandIndex));
+        if (aliasRules == null || result.reason() == Reason.DATE_CLOSED) {
+            return setResult(commandIndex, bookings, result);
+        }
+        return context.recorder()
+                .findRecordAsync(bookings.get(0).id(), AliasRules.ORDER_REVISION)
+                .thenCompose(order ->
+                        order.isPresent() && aliasRules.isOtherExecution(HistoryRecorder.openChainValue(order.get()))
+                                ? COMPLETED
+                                : setResult(commandIndex, bookings, result));
     }
 
     private CompletableFuture<Void> setResult(int commandIndex, List<? extends Booking> bookings, Result result) {

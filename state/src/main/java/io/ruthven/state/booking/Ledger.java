@@ -199,10 +199,15 @@ public final class Ledger {
             originals.add(Optional.ofNullable(context.recorder().findBooking(booking.id())));
         }
         Result result = IdentityCheck.findResult(bookings, originals, catalogs.getClosedDates());
+        AliasRules aliasRules = AliasRules.fromCommand(context.recorder(), command);
         if (result == null) {
-            return command instanceof Group group && group.aliasCheck() != null
-                    ? applyAliasedGroup(group, new AliasRules(context.recorder(), group, group.aliasCheck()), principal)
+            return aliasRules != null
+                    ? applyAliasedGroup((Group) command, aliasRules, principal)
                     : applyNewBookings(command, bookings, principal);
+        }
+        if (aliasRules != null && result.reason() != Reason.DATE_CLOSED && aliasRules.isOtherExecution()) {
+            aliasRules.recordConflict();
+            result = new Result(Status.CONFLICT, result.position(), Reason.AMBIGUOUS_ALIAS);
         }
         if (result.status() == Status.DUPLICATE) {
             context.recordDuplicate(result.position());
