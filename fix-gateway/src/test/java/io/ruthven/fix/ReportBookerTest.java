@@ -456,6 +456,17 @@ class ReportBookerTest {
                 .hasMessageContaining("E1:2");
     }
 
+    @Test
+    @Tag("known-issue")
+    void equalFillOfAnotherOrderIsUnbookedUnderVersion2() throws Exception {
+        cluster.version = 2;
+        List<String> reasons = bookReports(createBooker(), "37=A|" + FILL, "37=B|" + FILL);
+
+        assertThatThrownBy(() -> assertThat(reasons).hasSize(1))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("but was: 0");
+    }
+
     private void bookWithEarlierRelease(String setting) throws IOException {
         bookReports(createBooker(setting), FILL);
         convertToReleasedStore();

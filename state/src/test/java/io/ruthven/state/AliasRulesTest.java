@@ -117,6 +117,16 @@ class AliasRulesTest {
         assertThat(state.getNonZeroRows()).hasSize(expected == Status.APPLIED ? 0 : 1);
     }
 
+    @ParameterizedTest
+    @CsvSource({"E:2,REJECTED", "E:5,CONFLICT"})
+    void historyHasOnlyReasonsOfVersion2(String text, Status expected) {
+        long position = state.requireApplied(createGroup(1, false, createFill("E:5", 10)));
+        state.applyCommand(createGroup(2, false, createFill(text, 10)));
+
+        assertThat(state.getEntries(position + 1).get(0).result())
+                .isEqualTo(new Result(expected, position, Reason.CONTENTS_DIFFER));
+    }
+
     @Test
     void rejectedIdentityCanBeBookedWithoutTheCheck() {
         Group otherOrder = createGroup(2, false, createFill("E:2", 10));

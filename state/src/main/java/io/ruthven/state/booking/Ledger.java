@@ -207,7 +207,7 @@ public final class Ledger {
         }
         if (aliasRules != null && result.reason() != Reason.DATE_CLOSED && aliasRules.isOtherExecution()) {
             aliasRules.recordConflict();
-            result = new Result(Status.CONFLICT, result.position(), Reason.AMBIGUOUS_ALIAS);
+            return recordAmbiguousAlias(command, Status.CONFLICT, result.position(), principal);
         }
         if (result.status() == Status.DUPLICATE) {
             context.recordDuplicate(result.position());
@@ -295,9 +295,13 @@ public final class Ledger {
             return applyBookings(repeated, principal);
         }
         rules.recordOrder();
-        Result result = new Result(Status.REJECTED, conflicting.position(), Reason.AMBIGUOUS_ALIAS);
-        context.recorder().recordCommand(group, result, principal);
-        return result;
+        return recordAmbiguousAlias(group, Status.REJECTED, conflicting.position(), principal);
+    }
+
+    /** The history gets a reason that readers of release 0.2.0 can decode. */
+    private Result recordAmbiguousAlias(Command group, Status status, long position, String principal) {
+        context.recorder().recordCommand(group, new Result(status, position, Reason.CONTENTS_DIFFER), principal);
+        return new Result(status, position, Reason.AMBIGUOUS_ALIAS);
     }
 
     private Result applyNewBookings(Command command, List<? extends Booking> bookings, String principal) {
