@@ -20,12 +20,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -36,39 +39,77 @@ final class Administrator {
     private final String configOption;
     private final Path directory;
     private final CommandFactory commands;
+    private final LateSource lateSource;
     private final Recorder recorder;
 
+    private boolean isBacklogChecked;
     private boolean isEndOfDayComplete;
     private int backupCount;
     private long backupPosition;
 
-    Administrator(Path configFile, Path directory, CommandFactory commands, Recorder recorder) {
+    Administrator(Path configFile, Path directory, CommandFactory commands, LateSource lateSource, Recorder recorder) {
         configOption = "--config=" + configFile;
         this.directory = directory;
         this.commands = commands;
+        this.lateSource = lateSource;
         this.recorder = recorder;
     }
 
-    /** Restates a complete end of day, and otherwise starts or continues one. */
+    /**
+     * Runs an end of day that must close the previous date, because every source has passed it. Before the first one, another
+     * must leave that date open for {@link LateSource}.
+     */
     boolean runEndOfDay() {
-        Path outputDirectory = directory.resolve("eod");
-        OptionalLong position = runCommand(
+        if (recorder.startedSources.size() < commands.script().gatewayCount()) {
+            return false;
+        }
+        isBacklogChecked = isBacklogChecked || runEndOfDayDuringBacklog();
+        if (!isBacklogChecked || !lateSource.sendRemainder() || !writeExtract(List.of())) {
+            return false;
+        }
+        recordArchive(getExtractDirectory().resolve("fills-" + CommandFactory.PREVIOUS_DATE + ".csv.gz"));
+        return true;
+    }
+
+    /** The source is sending when {@code eod} starts, and then stops with half of its backlog unsent. */
+    private boolean runEndOfDayDuringBacklog() {
+        CompletableFuture<Boolean> isSent =
+                CompletableFuture.supplyAsync(lateSource::sendFirstHalf, task -> new Thread(task).start());
+        boolean isWritten = writeExtract(List.of(commands.getLateSourceId()));
+        return isSent.join() && isWritten;
+    }
+
+    /** Restates a complete end of day, and otherwise starts or continues one. */
+    private boolean writeExtract(List<Integer> expectedUnfinishedSources) {
+        Optional<JsonNode> result = runJsonCommand(
                 "eod",
                 List.of(
                         "eod",
                         configOption,
                         "--trade-date=" + CommandFactory.TRADE_DATE,
-                        "--output-directory=" + outputDirectory,
+                        "--output-directory=" + getExtractDirectory(),
                         "--keep-expired",
-                        // It has sent the previous date, and a fault may delay its first fill of this one.
-                        "--finished-sources=1",
                         "--restate=" + isEndOfDayComplete));
-        isEndOfDayComplete = position.isPresent();
-        if (isEndOfDayComplete) {
-            recordExtract("end of day", position.getAsLong(), outputDirectory.resolve("positions.cut"));
-            recordArchive(outputDirectory.resolve("fills-" + CommandFactory.PREVIOUS_DATE + ".csv.gz"));
-        }
+        isEndOfDayComplete = result.isPresent();
+        result.ifPresent(manifest -> {
+            recordExtract(
+                    "end of day",
+                    manifest.required("position").asLong(),
+                    getExtractDirectory().resolve("positions.cut"));
+            List<Integer> unfinishedSources = manifest.path("unfinished_sources")
+                    .valueStream()
+                    .map(entry -> entry.required("source").asInt())
+                    .toList();
+            if (!unfinishedSources.equals(expectedUnfinishedSources)) {
+                recorder.recordUnexpectedFailure(
+                        "eod has unfinished_sources " + unfinishedSources + ", expected " + expectedUnfinishedSources);
+            }
+        });
         return isEndOfDayComplete;
+    }
+
+    private Path getExtractDirectory() {
+        return directory.resolve("eod");
     }
 
     boolean deleteHistory(long position) {
@@ -155,6 +196,12 @@ final class Administrator {
 
     /** Returns the position in the command's result, 0 if it has none, or prints its error. */
     private OptionalLong runCommand(String eventName, List<String> arguments) {
+        return runJsonCommand(eventName, arguments).stream()
+                .mapToLong(result -> result.path("position").asLong(0))
+                .findFirst();
+    }
+
+    private Optional<JsonNode> runJsonCommand(String eventName, List<String> arguments) {
         StringWriter output = new StringWriter();
         StringWriter errors = new StringWriter();
         AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
@@ -167,11 +214,10 @@ final class Administrator {
             String lastLine = errors.toString().lines().reduce("", (earlier, later) -> later);
             recorder.recordValidRequestFailure(eventName, failure.get(), lastLine);
             System.err.print(eventName + " failed: " + output + errors);
-            return OptionalLong.empty();
+            return Optional.empty();
         }
         recorder.countEvent(eventName);
-        return OptionalLong.of(
-                JsonMapper.shared().readTree(output.toString()).path("position").asLong(0));
+        return Optional.of(JsonMapper.shared().readTree(output.toString()));
     }
 
     private void recordExtract(String origin, long position, Path file) {
@@ -186,7 +232,7 @@ final class Administrator {
         try (var lines = CsvReader.builder()
                 .ofNamedCsvRecord(new InputStreamReader(new GZIPInputStream(Files.newInputStream(file)), UTF_8))) {
             recorder.archives.add(new History.Archive(
-                    commands.getPreviousFillIds(),
+                    commands.listArchivedFillIds(),
                     lines.stream().map(line -> line.getField("fill_id")).toList()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);

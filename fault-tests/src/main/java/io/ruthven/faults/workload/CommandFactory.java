@@ -37,13 +37,14 @@ record CommandFactory(Script script) {
     private static final long MIDNIGHT_MICROS = TRADE_DATE.toEpochDay() * 86_400_000_000L;
     private static final String REASON = "fault check";
     private static final int FLAT_ROW_COUNT = 10;
+    private static final int BACKLOG_SIZE = 40;
 
     /** Returns the reference data, and the bookings of the date that must close before retirements are valid. */
     Stream<Command> createInitialState() {
         int[] retirableIds = script.listRetirableInstrumentIds();
         return Stream.<Stream<? extends Command>>of(
                         IntStream.rangeClosed(1, script.accountCount()).mapToObj(CommandFactory::createAccount),
-                        IntStream.concat(IntStream.rangeClosed(1, script.instrumentCount()), IntStream.of(retirableIds))
+                        IntStream.concat(IntStream.rangeClosed(1, getLateInstrumentId()), IntStream.of(retirableIds))
                                 .mapToObj(id -> new PutInstrument(new Instrument(
                                         id,
                                         "I" + id,
@@ -77,22 +78,63 @@ record CommandFactory(Script script) {
                         REASON)));
     }
 
-    List<String> getPreviousFillIds() {
+    int getLateSourceId() {
+        return script.gatewayCount() + 1;
+    }
+
+    /** No operation of the script opens a row of this instrument, which would reject a fill of an earlier date. */
+    private int getLateInstrumentId() {
+        return script.instrumentCount() + 1;
+    }
+
+    /** Returns the backlog of {@link LateSource}, followed by its first booking of the trade date. */
+    List<Group> createLateBookings() {
+        return IntStream.rangeClosed(1, BACKLOG_SIZE + 1)
+                .mapToObj(this::createLateBooking)
+                .toList();
+    }
+
+    /** The legs sum to zero, so the booking changes no row of the model. */
+    private Group createLateBooking(int index) {
+        LocalDate date = index <= BACKLOG_SIZE ? PREVIOUS_DATE : TRADE_DATE;
+        return new Group(IntStream.of(1, -1)
+                .<Trade>mapToObj(quantity -> Fill.of(
+                        new FillId(date, getLateSourceId(), (quantity > 0 ? "buy-" : "sell-") + index),
+                        1,
+                        getLateInstrumentId(),
+                        BigDecimal.valueOf(quantity),
+                        BigDecimal.ONE))
+                .toList());
+    }
+
+    /** Returns the fill IDs of the previous date in log order, including the backlog. */
+    List<String> listArchivedFillIds() {
+        return Stream.concat(
+                        getPreviousFillIds().stream(),
+                        IntStream.rangeClosed(0, BACKLOG_SIZE)
+                                .mapToObj(this::createLateBooking)
+                                .flatMap(group -> group.members().stream())
+                                .map(member -> member.id().text()))
+                .toList();
+    }
+
+    private List<String> getPreviousFillIds() {
         return IntStream.range(0, 2 * script.accountCount())
                 .mapToObj(index -> "previous-" + index)
                 .toList();
     }
 
-    /** Returns the fills that the end of day archives. They precede the initial cut, and their sum is zero. */
+    /** Returns the bookings of the previous date that precede the initial cut. Their sum is zero. */
     Stream<Command> createPreviousFills() {
         List<String> ids = getPreviousFillIds();
-        return IntStream.range(0, ids.size())
+        Stream<Command> fills = IntStream.range(0, ids.size())
                 .mapToObj(index -> Fill.of(
                         new FillId(PREVIOUS_DATE, 1, ids.get(index)),
                         1,
                         1,
                         BigDecimal.valueOf(index % 2 == 0 ? 1 : -1),
                         BigDecimal.ONE));
+        return Stream.concat(fills, Stream.of(createLateBooking(0)));
     }
 
     Command createCommand(int id, Operation operation) {

@@ -6,6 +6,7 @@ import io.ruthven.faults.check.History;
 import io.ruthven.faults.check.Outcome;
 import io.ruthven.faults.check.Row;
 import io.ruthven.faults.check.Script;
+import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.wire.ErrorCode;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
@@ -48,6 +50,9 @@ final class Recorder {
     /** The highest position in any result, read or cut. */
     final LongAccumulator observedPosition = new LongAccumulator(Math::max, 0);
 
+    /** The sources of the script that have an acknowledged fill. */
+    final Set<Integer> startedSources = ConcurrentHashMap.newKeySet();
+
     private final Queue<String> unexpectedFailures = new ConcurrentLinkedQueue<>();
     private final Map<String, LongAdder> counters = new ConcurrentHashMap<>();
     private final AtomicInteger clientCount = new AtomicInteger();
@@ -61,6 +66,9 @@ final class Recorder {
         outcomes.appendOutcome(outcome);
         if (outcome.isAcknowledged()) {
             observedPosition.accumulate(position);
+            if (submission.command() instanceof Fill fill) {
+                startedSources.add(fill.id().source());
+            }
         }
         countEvent(reason == Reason.NONE ? status.getLabel() : status.getLabel() + ":" + reason.getLabel());
         return outcome;
@@ -103,8 +111,12 @@ final class Recorder {
                         .anyMatch(message::contains);
         countEvent(requestName + (isUnavailable ? "_unavailable" : "_failed"));
         if (!isUnavailable) {
-            unexpectedFailures.add(requestName + ": " + failure + ": " + message);
+            recordUnexpectedFailure(requestName + ": " + failure + ": " + message);
         }
+    }
+
+    void recordUnexpectedFailure(String description) {
+        unexpectedFailures.add(description);
     }
 
     void countEvent(String name) {

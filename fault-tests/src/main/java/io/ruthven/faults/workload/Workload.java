@@ -142,7 +142,12 @@ public final class Workload implements AutoCloseable {
 
     /** Adds ends of day, deletions of history, backups and past cuts to the load. Their files go to {@code directory}. */
     public void startAdministration(Path configFile, Path directory, Duration interval) {
-        Administrator administrator = new Administrator(configFile, directory, commands, recorder);
+        Administrator administrator = new Administrator(
+                configFile,
+                directory,
+                commands,
+                new LateSource(connectClient(ClientSettings.DEFAULT), commands, recorder),
+                recorder);
         SplittableRandom random = randomSource.split();
         Map.<String, BooleanSupplier>of(
                         "an end of day",
