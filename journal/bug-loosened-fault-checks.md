@@ -20,3 +20,14 @@ live book and the cut requester can share a cut. It now uses the first cut, whic
 
 Two more of its tests failed once on a busy machine. They assumed that the first early fill applies after fill 1, which another gateway sends.
 They now select an early fill with a higher position. That cause was found by reading; the failed history was not kept.
+
+## `eod` was told that its source had finished
+
+A model reviewer found that the check passed `--finished-sources=1` for its only source of the previous date, so it never reached `ClosingGuard`.
+The option had been added because a fault may delay that source's first fill of the next date.
+
+Removing it would not suffice, because no source had a backlog. `LateSource` now sends half of one during the first `eod`, and stops. That run must name it as
+unfinished, and the rest must then apply. Once every source has an acknowledged fill of the next date, each `eod` must close the date, with the backlog in its archive.
+The late bookings are groups that sum to zero, in an instrument of their own, so the model is unchanged.
+
+With a guard that closes every date, `PromisesTest.learnersAndPastPositionsSurviveFailoverOldDisksDeletionAndRestore` reports `date_closed` for the second half, and `WRONG_ARCHIVE`.
