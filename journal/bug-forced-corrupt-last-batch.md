@@ -15,7 +15,7 @@
 3. `force-quorum` skips a recovering voter that refuses, if a majority remains.
 4. An offline backup also compares the log with this machine's resume record.
 
-Tests: `LastBatchScenarioTest`, `ResumeMemoryTest`, `LogTailLossTest`.
+Tests: `LastBatchScenarioTest`, `LogTailLossTest`, and `ResumeMemoryTest`, which fails without the comparison of step 4.
 
 **Rejected.** Calling a torn write damage would stop the cluster for good after a power loss that tears the writes of a majority.
 

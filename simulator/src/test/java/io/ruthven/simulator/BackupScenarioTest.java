@@ -83,15 +83,7 @@ class BackupScenarioTest {
     @Test
     void backupThatExceedsTheDiskRestoresIntoTheArchive() {
         Scenario scenario = new Scenario(1);
-        cluster = scenario.cluster;
-        operator = scenario.client;
-        scenario.commitFills(10);
-        Cut oldCut = cluster.awaitResult(operator.createCut("old")).orElseThrow();
-        for (int day = 0; day < 20; day++) {
-            scenario.runEndOfDay(scenario.workload.getGenerator().getTradeDate());
-            scenario.commitFills(100);
-            scenario.workload.getGenerator().advanceTradeDate();
-        }
+        Cut oldCut = closeDatesAfterCut(scenario, 20);
         // The next checkpoint makes this one redundant.
         long lastClosedPosition = scenario.submitCommand(new Checkpoint()).position();
         List<Fill> openFills = scenario.commitFills(100);
@@ -121,6 +113,52 @@ class BackupScenarioTest {
         assertThat(cluster.awaitResult(client.getCutClient().getCut(oldCut.getPosition()))
                         .getChecksum())
                 .isEqualTo(oldCut.getChecksum());
+    }
+
+    /** The archive fails from its create, write, sync or rename of the first file, or of the second. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+    void fileThatTheArchiveRefusesIsRestoredToTheDisk(int archiveMutationCount) {
+        Scenario scenario = new Scenario(1);
+        Cut oldCut = closeDatesAfterCut(scenario, 5);
+        long minPosition = scenario.submitCommand(new Checkpoint()).position();
+        long position = cluster.awaitResult(startDownload(minPosition)).orElseThrow();
+        MemoryDirectory disk = new MemoryDirectory(2);
+        MemoryDirectory archive = new MemoryDirectory(3);
+        List<String> steps = new ArrayList<>();
+        Backup backup = new Backup(backupDisk, position, step -> {
+            steps.add(step);
+            disk.setCapacityBytes(Long.MAX_VALUE);
+        });
+        disk.setCapacityBytes(0);
+        archive.failAfterMutations(archiveMutationCount);
+
+        backup.restoreReplica(disk, 1, List.of(1), new UUID(7, 7), archive);
+
+        assertThat(steps).anyMatch(step -> step.startsWith("the archive has failed: "));
+        disk.losePower();
+        archive.losePower();
+        assertThat(backup.listFiles())
+                .allMatch(file -> disk.hasFile(file.name())
+                        || archive.listAllFiles().stream().anyMatch(name -> name.contains(file.name())));
+        RuthvenClient client = startRestoredCluster(disk, StoreSettings.TINY.withArchive(archive));
+        assertThat(cluster.awaitResult(client.getCutClient().getCut(oldCut.getPosition()))
+                        .getChecksum())
+                .isEqualTo(oldCut.getChecksum());
+    }
+
+    /** Returns a cut that precedes {@code dateCount} ends of day. */
+    private Cut closeDatesAfterCut(Scenario scenario, int dateCount) {
+        cluster = scenario.cluster;
+        operator = scenario.client;
+        scenario.commitFills(10);
+        Cut oldCut = cluster.awaitResult(operator.createCut("old")).orElseThrow();
+        for (int day = 0; day < dateCount; day++) {
+            scenario.runEndOfDay(scenario.workload.getGenerator().getTradeDate());
+            scenario.commitFills(100);
+            scenario.workload.getGenerator().advanceTradeDate();
+        }
+        return oldCut;
     }
 
     @Test
