@@ -151,9 +151,11 @@ public final class BackupCommand extends BaseCommand {
                 .filter(config::isLearner)
                 .toList();
         // Learners supply the files. The voters still log the checkpoint and confirm its checksum.
-        try (RuthvenClient client = RuthvenClient.connect(
+        try (RuthvenClient client = clientOptions.openClient(
                         config,
-                        learnerIds.isEmpty() ? settings : ClientSettings.DEFAULT.withTimeout(settings.timeout()));
+                        learnerIds.isEmpty()
+                                ? settings
+                                : settings.withSite(null).withReplica(ClientSettings.ANY_REPLICA));
                 DataDirectory directory = DiskDirectory.open(outputDirectory)) {
             Result checkpoint = client.submit(new Checkpoint()).join();
             if (!checkpoint.isSuccess()) {

@@ -60,9 +60,14 @@ public final class ClientOptions {
     }
 
     /** Returns a client with its own threads, which connects in the background. */
-    public synchronized RuthvenClient openClient() {
+    public RuthvenClient openClient() {
         ClusterConfig config = loadConfig();
-        RuthvenClient client = RuthvenClient.connect(config, createSettings(config));
+        return openClient(config, createSettings(config));
+    }
+
+    /** Like {@link #openClient()}, with {@code settings} derived from {@link #createSettings}. */
+    public synchronized RuthvenClient openClient(ClusterConfig config, ClientSettings settings) {
+        RuthvenClient client = RuthvenClient.connect(config, settings);
         if (historyFile != null) {
             if (historySaver == null) {
                 historySaver = new HistorySaver(new HistoryFile(historyFile));

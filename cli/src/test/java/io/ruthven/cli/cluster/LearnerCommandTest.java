@@ -7,6 +7,7 @@ import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.cli.local.LocalReplica;
 import io.ruthven.cli.testing.ClusterFixture;
 import io.ruthven.cli.testing.CommandResult;
+import io.ruthven.client.HistoryToken;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.config.ReplicaAddress;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -64,6 +66,25 @@ class LearnerCommandTest {
                         fixture.runJson("backup", "--replica", 7, "--output-directory", directory.resolve("backup"));
                 assertThat(backup.findValuesAsString("last_fill_id")).containsExactly("received");
             }
+        }
+    }
+
+    @Test
+    void backupFromALearnerChecksAndAdvancesTheHistoryFile() throws IOException {
+        try (ClusterFixture fixture = startCluster(SETTINGS)) {
+            Path file = directory.resolve("history");
+            Object[] arguments = {
+                "backup", "--site", "main", "--history-file", file, "--output-directory", directory.resolve("backup")
+            };
+            UUID otherClusterId = new UUID(1, 1);
+            Files.writeString(file, new HistoryToken(otherClusterId, 1, 1).toString());
+            fixture.runCommand(arguments).assertExitStatus(1);
+            Files.delete(file);
+
+            JsonNode backup = fixture.runJson(arguments);
+
+            assertThat(HistoryToken.parse(Files.readString(file)).position())
+                    .isEqualTo(backup.get("position").asLong());
         }
     }
 
