@@ -10,11 +10,16 @@ import static io.ruthven.state.Commands.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.Execution;
+import io.ruthven.protocol.command.Expiry;
+import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Genesis;
+import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.history.RowChange;
 import java.math.BigDecimal;
@@ -23,6 +28,8 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TradeDateRepairTest {
     private static final Genesis UPGRADE = new Genesis(new UUID(1, 2), 0, 3);
@@ -95,24 +102,61 @@ class TradeDateRepairTest {
     }
 
     @Test
-    @Tag("known-issue")
-    void upgradeRepairsAClosedDate() {
-        state.closeDatesBefore(1);
-        assertUpgradeLeavesTheError();
+    void upgradeRepairsAFillThatASplitHasConverted() {
+        state.requireApplied(createAction(true, 1, "split"), UPGRADE);
+
+        assertThat(state.getRowsOfDate(0)).isEmpty();
+        assertThat(state.getRowsOfDate(1)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,true", "1,false", "2,true", "2,false"})
+    void repairBeforeAnActionGivesThePositionsOfVersion3(int version, boolean isSplit) {
+        Booking action = createAction(isSplit, 1, "action");
+        Command[] commands = {
+            createFill("a", "100", "1"),
+            new Correction(
+                    createId(1, "g2"), createId("a"), createFill("a", "50", "2").execution()),
+            createCorrection("g1", "a", "71", "3"),
+            action
+        };
+        StateFixture upgraded = new StateFixture(version);
+        StateFixture expected = new StateFixture();
+        upgraded.requireApplied(commands);
+        expected.requireApplied(commands);
+
+        upgraded.requireApplied(UPGRADE);
+        assertEqualDates(upgraded, expected);
+        upgraded.requireApplied(createReversal(action));
+        expected.requireApplied(createReversal(action));
+        assertEqualDates(upgraded, expected);
+        upgraded.assertCutIsRebuiltExactly();
     }
 
     @Test
     @Tag("known-issue")
-    void upgradeRepairsAFillThatASplitHasConverted() {
-        state.requireApplied(new Split(createBackOfficeId(1, "split"), STOCK, 2, 1, "2 for 1"));
-        assertUpgradeLeavesTheError();
-    }
-
-    private void assertUpgradeLeavesTheError() {
+    void upgradeRepairsAClosedDate() {
+        state.closeDatesBefore(1);
         state.requireApplied(UPGRADE);
         assertThatThrownBy(() -> assertThat(state.getRowsOfDate(0)).isEmpty())
                 .isInstanceOf(AssertionError.class)
                 .hasMessageContaining("quantity=70");
+    }
+
+    private static void assertEqualDates(StateFixture actual, StateFixture expected) {
+        for (int day = 0; day < 3; day++) {
+            assertThat(actual.getRowsOfDate(day)).as("date %d", day).isEqualTo(expected.getRowsOfDate(day));
+        }
+    }
+
+    private static Booking createAction(boolean isSplit, int day, String text) {
+        return isSplit
+                ? new Split(createBackOfficeId(day, text), STOCK, 3, 2, "3 for 2")
+                : new Expiry(createBackOfficeId(day, text), STOCK, BigDecimal.TEN, "merger");
+    }
+
+    private static Reversal createReversal(Booking action) {
+        return new Reversal(FillId.ofBackOffice(action.id().tradeDate(), "undo"), action.id(), "error");
     }
 
     private static StateFixture createStateWithBackdatedCancel() {

@@ -237,8 +237,8 @@ final class ChainModel {
                 () -> repaired.findMissingChanges(fill, memberIds).forEach((date, rows) -> {
                     for (Row row : Row.sumByKey(List.of(), rows)) {
                         if (row.quantity().signum() != 0 || row.cash().signum() != 0) {
-                            book.requireUndoable(row.instrumentId(), root.position(), root.getTradeDate());
-                            book.stageChange(fill, date, root.getTradeDate(), row);
+                            Book.require(!book.isOpenedAfter(row, date));
+                            book.stageUnconverted(fill, date, root.getTradeDate(), row);
                         }
                     }
                 }),

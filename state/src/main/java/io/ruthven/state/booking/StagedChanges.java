@@ -29,14 +29,19 @@ final class StagedChanges {
 
     /** Stages a new booking, whose quantities are in the units of {@code unitsEpochDay}. */
     void addBooking(Booking booking, List<RowChange> changes, int unitsEpochDay) {
-        addEntry(booking, changes, unitsEpochDay, false);
+        addEntry(booking, changes, unitsEpochDay, false, true);
     }
 
     /** Stages further changes of a booking that was applied earlier. */
     void addContinuation(Booking booking, List<RowChange> changes, int unitsEpochDay) {
         if (!changes.isEmpty()) {
-            addEntry(booking, changes, unitsEpochDay, true);
+            addEntry(booking, changes, unitsEpochDay, true, true);
         }
+    }
+
+    /** Does {@link #addContinuation} for changes that only move recorded ones to another date, so no split converts them again. */
+    void addMovedChanges(Booking booking, List<RowChange> changes, int unitsEpochDay) {
+        addEntry(booking, changes, unitsEpochDay, true, false);
     }
 
     /** Stages a change of a corporate action, or of its reversal, that no split converts. */
@@ -72,7 +77,12 @@ final class StagedChanges {
         entries.forEach(entry -> recordEntry(entry, result, principal));
     }
 
-    private void addEntry(Booking booking, List<RowChange> changes, int unitsEpochDay, boolean isContinuation) {
+    private void addEntry(
+            Booking booking,
+            List<RowChange> changes,
+            int unitsEpochDay,
+            boolean isContinuation,
+            boolean appliesSplits) {
         entries.add(new Entry(booking, changes, isContinuation, unitsEpochDay, 0));
         int epochDay = booking.id().getEpochDay();
         int firstEpochDay = Math.min(epochDay, Math.max(unitsEpochDay, context.getOriginalEpochDay(booking.id())));
@@ -83,7 +93,9 @@ final class StagedChanges {
                 deltas.add(new Delta(change.accountId(), change.instrumentId(), firstEpochDay, 0, Int128.ZERO));
             }
             context.rejectIfOpenedAfter(change.accountId(), change.instrumentId(), firstEpochDay);
-            applySplits(booking, change, unitsEpochDay);
+            if (appliesSplits) {
+                applySplits(booking, change, unitsEpochDay);
+            }
         }
     }
 

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Moves the changes of amendments that versions 1 and 2 recorded under the wrong trade date, when version 3 becomes
- * active. The changes that it adds to a row sum to zero, so only the positions by trade date change.
+ * active. The changes that it adds to a row sum to zero, so only the positions by trade date change. The splits and expiries of those
+ * versions used live amounts, which do not depend on the order of amendments, so their changes stay.
  */
 final class TradeDateRepair {
     private record Scan(long lastPosition, Map<FillId, List<Update>> updatesByRootId) {}
@@ -141,10 +142,8 @@ final class TradeDateRepair {
         StagedChanges staged = new StagedChanges(context);
         int unitsEpochDay = context.getOriginalEpochDay(chain.getRootId());
         for (Difference difference : differences.values()) {
-            List<RowChange> changes = List.copyOf(difference.changesByKey().values());
-            changes.forEach(change ->
-                    context.rejectIfSuperseded(change.instrumentId(), chain.getRootPosition(), unitsEpochDay));
-            staged.addContinuation(difference.booking(), changes, unitsEpochDay);
+            staged.addMovedChanges(
+                    difference.booking(), List.copyOf(difference.changesByKey().values()), unitsEpochDay);
         }
         return staged;
     }
