@@ -39,6 +39,7 @@ final class LoadReport implements ResultWindow.Listener {
     private final RebookingCheck rebookingCheck = new RebookingCheck();
     private long pendingCount;
     private long cancelledCount;
+    private long losingCorrectionCount;
     private long closedDateCount;
     private long rebookedCount;
     private long reversedCount;
@@ -71,6 +72,8 @@ final class LoadReport implements ResultWindow.Listener {
             cancelledCount += rowCount;
         } else if (result.reason() == Reason.DATE_CLOSED && result.status() == Status.UNKNOWN) {
             closedDateCount += rowCount;
+        } else if (result.hasLosingCorrection() && ++losingCorrectionCount <= MAX_DESCRIBED_FAILURES) {
+            printFailure(locationPrefix + lineNumber + ": another correction of the fill outranks this one", result);
         }
         if (result.status() == Status.DUPLICATE && result.reason() == Reason.ALREADY_REVERSED) {
             reversedCount += rowCount;
@@ -152,6 +155,10 @@ final class LoadReport implements ResultWindow.Listener {
         }
         if (cancelledCount > 0) {
             messagePrinter.accept(cancelledCount + " rows belong to a cancelled fill and changed no position");
+        }
+        if (losingCorrectionCount > 0) {
+            messagePrinter.accept(losingCorrectionCount
+                    + " corrections changed no current position; to make one prevail, load it with a new ID and the fill's prevailing correction as its original");
         }
         if (closedDateCount > 0) {
             messagePrinter.accept(

@@ -104,6 +104,22 @@ class LoadCommandTest {
     }
 
     @Test
+    void namesACorrectionThatDoesNotPrevail() {
+        cluster.loadCsv("accounts", "account_id,name\n40,forty\n").assertExitStatus(0);
+        CommandResult result = cluster.loadCsv("fills", FILL_COLUMNS + """
+                ,action,original_fill_id
+                2024-01-31,40,a,40,1,100,1,,
+                2024-01-31,40,0009,40,1,200,1,correct,a
+                2024-01-31,40,0008,40,1,200,1,correct,a
+                2024-01-31,40,000A,40,1,300,1,correct,a
+                """);
+
+        assertThat(result.assertExitStatus(0).err())
+                .contains("line 5: another correction", "(applied: contents_differ)", "1 corrections changed no");
+        assertThat(readRows(cluster, "forty")).containsExactly("1 200 -200");
+    }
+
+    @Test
     void appliesAmendmentsAndListsPendingOnes() {
         cluster.loadCsv("fills", FILL_COLUMNS + """
                 ,action,original_fill_id

@@ -34,6 +34,11 @@ public record Result(Status status, long position, Reason reason) {
         return status == Status.APPLIED || status == Status.DUPLICATE;
     }
 
+    /** Returns whether a correction was booked, but its fill keeps the other contents of a correction that outranks it. */
+    public boolean hasLosingCorrection() {
+        return status == Status.APPLIED && reason == Reason.CONTENTS_DIFFER;
+    }
+
     public void encode(ByteWriter writer) {
         writer.writeByte(status.getCode()).writeVarLong(position).writeByte(reason.getCode());
     }

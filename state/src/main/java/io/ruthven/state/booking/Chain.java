@@ -209,6 +209,13 @@ final class Chain {
         return false;
     }
 
+    /** Returns whether the fill still has the {@code previous} contents although {@code correction} states others. */
+    boolean ignoresCorrection(Correction correction, @Nullable Execution previous) {
+        return previous != null
+                && previous.equals(getContents())
+                && !previous.hasSameTerms(correction.execution());
+    }
+
     int getStoredRevision() {
         return storedRevision;
     }

@@ -64,6 +64,7 @@ final class TradeRules {
 
     private PendingAmendments pending;
     private boolean correctsCancelledFill;
+    private boolean hasLosingCorrection;
     private boolean hasAttachedPending;
     private @Nullable RunningTotals totals;
 
@@ -147,6 +148,7 @@ final class TradeRules {
             correctsCancelledFill |= previous == null && amendment instanceof Correction;
             stageOnTimeline(chain, amendment, amendment);
             stageDescendants(chain, amendment);
+            hasLosingCorrection |= amendment instanceof Correction correction && chain.ignoresCorrection(correction, previous);
             return;
         }
         attachAmendment(chain, amendment);
@@ -186,7 +188,10 @@ final class TradeRules {
                 return Reason.PENDING;
             }
         }
-        return correctsCancelledFill ? Reason.CANCELLED : Reason.NONE;
+        if (correctsCancelledFill) {
+            return Reason.CANCELLED;
+        }
+        return hasLosingCorrection ? Reason.CONTENTS_DIFFER : Reason.NONE;
     }
 
     void commit() {
