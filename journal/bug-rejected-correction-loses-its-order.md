@@ -20,6 +20,10 @@ first logged attempt.
 the file twice removed the fill. A rebooked amendment now precedes those of later dates. Not recording `original_date_closed` would instead forget a
 cancel that precedes a pending correction. Test: `RebookedTradeTest.rebookedAmendmentPrecedesALaterDatedOneThatWasRejectedFirst`.
 
+**Another gap**, a lead of a model tester of the FIX gateway. A rejection with `ambiguous_alias` preceded the transaction, and recorded no attempt. The partial
+cancel's resend without its order then removed the corrected fill. It now counts like any rejection, at one indexed record. Test:
+`AliasRulesTest.resentPartialCancelCountsFromItsAmbiguousAttempt`. A client's own retry was safe by reading, since `ClientCatalog` retains every rejection.
+
 **Not fixed.** Another model tester showed that a rejected cancel also fixes the order of a different cancel with its identity, which is then
 `original_mismatch` until it gets a new ID. I did not key the rejection by contents: reloading a file after repairing a typo in a partial cancel
 sends the same commands, and would then remove the corrected fill silently. Expected failure:

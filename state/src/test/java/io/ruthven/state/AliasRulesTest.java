@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ruthven.protocol.command.AliasCheck;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Cancel;
+import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
@@ -138,6 +139,22 @@ class AliasRulesTest {
         assertThat(state.admitCommand(otherOrder)).contains(Result.ofDuplicate(position));
         assertThat(state.applyCommand(createGroup(1, false, createFill("E:6", 10))))
                 .isEqualTo(Result.ofDuplicate(firstPosition));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"C:2", "C:5"})
+    void resentPartialCancelCountsFromItsAmbiguousAttempt(String resentText) {
+        Fill fill = createFill("E:5", 20);
+        Cancel partial = new Cancel(createId("C:2"), fill.id(), 0, 0, false, BigDecimal.TEN);
+        long position = state.requireApplied(createGroup(1, false, fill));
+        state.requireRejected(createGroup(2, false, partial), Reason.AMBIGUOUS_ALIAS, position);
+        state.requireApplied(
+                new Correction(createId("K:5"), fill.id(), createFill("K:5", 10).execution()));
+
+        state.requireRejected(
+                createGroup(0, false, partial.withIds(createId(resentText), fill.id())),
+                Reason.ORIGINAL_MISMATCH,
+                position);
     }
 
     @Test

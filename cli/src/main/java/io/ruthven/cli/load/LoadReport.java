@@ -157,8 +157,9 @@ final class LoadReport implements ResultWindow.Listener {
             messagePrinter.accept(cancelledCount + " rows belong to a cancelled fill and changed no position");
         }
         if (losingCorrectionCount > 0) {
-            messagePrinter.accept(losingCorrectionCount
-                    + " corrections changed no current position; to make one prevail, load it with a new ID and the fill's prevailing correction as its original");
+            messagePrinter.accept(
+                    losingCorrectionCount
+                            + " corrections changed no current position; to make one prevail, load it with a new ID and the fill's prevailing correction as its original");
         }
         if (closedDateCount > 0) {
             messagePrinter.accept(

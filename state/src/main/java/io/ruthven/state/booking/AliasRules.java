@@ -10,6 +10,8 @@ import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.history.HistoryEntry;
+import io.ruthven.state.catalog.Attempt;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -102,20 +104,16 @@ final class AliasRules {
     }
 
     /** Precedes the other rules. An amendment counts as first sent when any of its own aliases was. */
-    void recordAttempt() {
+    void recordAttempt(AttemptOrder attempts) {
         if (check.orderHash() != AliasCheck.UNKNOWN_ORDER) {
             recordOrder();
         }
         if (firstMember instanceof Amendment) {
-            ChainStore chains = new ChainStore(recorder);
             for (Booking member : group.members()) {
                 check.listOwnAliases(member).stream()
-                        .flatMap(alias -> Optional.ofNullable(chains.findRejectionPosition(alias))
-                                .or(() -> Optional.ofNullable(recorder.findBooking(alias))
-                                        .map(HistoryEntry::position))
-                                .stream())
-                        .min(Long::compare)
-                        .ifPresent(position -> chains.recordRejection(member.id(), position));
+                        .flatMap(alias -> Optional.ofNullable(attempts.findEarlierAttempt(alias)).stream())
+                        .min(Comparator.comparingLong(Attempt::position))
+                        .ifPresent(attempt -> attempts.recordAttempt(member.id(), attempt));
             }
         }
     }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** One transaction's view of the order in which amendments were first sent. Versions 1 and 2 record no attempts. */
 final class AttemptOrder {
     /** This revision of an amendment's identity holds its first attempt, unless its entry tells that. No chain reaches it. */
-    static final int ATTEMPT_REVISION = Integer.MAX_VALUE;
+    private static final int ATTEMPT_REVISION = Integer.MAX_VALUE;
 
     /**
      * The date of a correction can close before that of its fill. Its first attempt is then kept under its ID with the

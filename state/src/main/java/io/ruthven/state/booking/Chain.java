@@ -211,9 +211,7 @@ final class Chain {
 
     /** Returns whether the fill still has the {@code previous} contents although {@code correction} states others. */
     boolean ignoresCorrection(Correction correction, @Nullable Execution previous) {
-        return previous != null
-                && previous.equals(getContents())
-                && !previous.hasSameTerms(correction.execution());
+        return previous != null && previous.equals(getContents()) && !previous.hasSameTerms(correction.execution());
     }
 
     int getStoredRevision() {

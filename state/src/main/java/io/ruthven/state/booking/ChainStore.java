@@ -5,7 +5,6 @@ import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.history.HistoryEntry;
-import io.ruthven.state.catalog.Attempt;
 import io.ruthven.state.history.HistoryRecord;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -82,18 +81,6 @@ final class ChainStore {
 
     void addLink(FillId amendmentId, Link link) {
         newLinks.put(amendmentId, link);
-    }
-
-    /** Writes at once, because the transaction is rejected. The identity stays free. */
-    void recordRejection(FillId amendmentId, long position) {
-        if (findRejectionPosition(amendmentId) == null) {
-            recorder.recordChain(amendmentId, AttemptOrder.ATTEMPT_REVISION, new Attempt(position, 0)::encode);
-        }
-    }
-
-    @Nullable
-    Long findRejectionPosition(FillId amendmentId) {
-        return recorder.findChain(amendmentId, AttemptOrder.ATTEMPT_REVISION, ByteReader::readVarLong);
     }
 
     void recordChanges() {

@@ -286,15 +286,18 @@ public final class Ledger {
 
     private Result applyAliasedGroup(Group group, AliasRules rules, String principal) {
         HistoryEntry conflicting = rules.findConflictingEntry();
+        AttemptOrder attempts = new AttemptOrder(context, group.members());
         if (conflicting == null) {
-            rules.recordAttempt();
+            rules.recordAttempt(attempts);
             return applyNewBookings(group, group.members(), principal);
         }
         Group repeated = rules.findRepeatedGroup(conflicting);
         if (repeated != null) {
             return applyBookings(repeated, principal);
         }
+        rules.recordAttempt(attempts);
         rules.recordOrder();
+        attempts.recordRejection();
         return recordAmbiguousAlias(group, Status.REJECTED, conflicting.position(), principal);
     }
 

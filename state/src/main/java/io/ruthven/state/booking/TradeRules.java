@@ -148,7 +148,8 @@ final class TradeRules {
             correctsCancelledFill |= previous == null && amendment instanceof Correction;
             stageOnTimeline(chain, amendment, amendment);
             stageDescendants(chain, amendment);
-            hasLosingCorrection |= amendment instanceof Correction correction && chain.ignoresCorrection(correction, previous);
+            hasLosingCorrection |=
+                    amendment instanceof Correction correction && chain.ignoresCorrection(correction, previous);
             return;
         }
         attachAmendment(chain, amendment);
