@@ -14,8 +14,9 @@ dates, or else refuse ordinary ones.
 an upgrade, and saw 5 and 11 elections. A correction whose own entry replaces the previous revision's contents now needs only a
 lookup, and other revisions use an unpaced cursor. Test: `chainThatVersion2CorrectedInOrderNeedsNoScan`.
 
-**Cost.** At most one history read per revision on the sequencer, at the first amendment of such a chain after the upgrade, and only if it is
+**Cost.** At most one history read per revision, at the first amendment of such a chain after the upgrade, and only if it is
 cancelled or its source has a later date. `bug-dates-of-earlier-versions.md` covers the dates that the earlier version itself recorded wrongly.
 
-**Not fixed.** A model tester sent 20,000 irregular amendments of such chains directly after an upgrade, and saw 5 elections. The remaining scans are not
-preloaded. Expected failure: `StateKnownIssuesTest.amendmentOfAFillThatVersion2CancelledScansNoHistory`.
+**The remaining scans caused elections.** A model tester sent 20,000 irregular amendments of such chains directly after an upgrade, and saw 5.
+`ChainPreloader` now scans on the history's read threads before the batch applies, which changes no result. It scans each revision, also one for which
+apply needs only a lookup. Test: `ChainPreloadTest.amendmentOfAFillThatVersion2CancelledScansOnlyInThePreload`.

@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -230,6 +231,11 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
     public List<HistoryCursor> openParallelCursors(long firstPosition, long lastPosition) {
         return new RecordCursor(log, segments, IoPacer.UNPACED, firstPosition, lastPosition)
                 .splitIntoRanges(environment.settings().getBlocksPerCursor());
+    }
+
+    @Override
+    public <T> CompletableFuture<T> submitRead(Supplier<T> read) {
+        return new BackgroundReads(environment.owner(), environment.readExecutor()).submitRead(read);
     }
 
     @Override

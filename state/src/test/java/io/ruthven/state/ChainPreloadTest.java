@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Adjustment;
+import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
@@ -21,6 +23,8 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +49,26 @@ class ChainPreloadTest {
         state.requireApplied(createCorrection("b", "a", "2", "1"));
 
         assertThat(blockingReadCount).isPositive();
+    }
+
+    /** The sequencer sends no heartbeat during the scans of a log entry. */
+    @Test
+    void amendmentOfAFillThatVersion2CancelledScansOnlyInThePreload() {
+        StateFixture upgraded = new StateFixture(2);
+        upgraded.requireApplied(
+                createFill("a", "100", "0"),
+                new Cancel(Commands.createId(1, "x"), Commands.createId("a")),
+                new Genesis(new UUID(1, 2), 0, 3));
+        AtomicInteger recordCount = upgraded.countScannedRecords();
+        PreparedBatch batch =
+                StateFixture.parseBatch(createCorrection("c", "a", "70", "0").toBytes());
+        upgraded.machine.findDuplicates(batch).join();
+        recordCount.set(0);
+
+        upgraded.machine.applyBatch(batch, StateFixture.PRINCIPAL);
+
+        assertThat(recordCount).hasValue(0);
+        assertThat(upgraded.getRowsOfDate(0)).containsExactly(Commands.createRow(Commands.STOCK, "70", "0"));
     }
 
     @Test

@@ -85,23 +85,6 @@ class StateKnownIssuesTest {
                 .hasMessageFindingMatch("100\\d");
     }
 
-    /** The sequencer sends no heartbeat during the scans of a log entry. */
-    @Test
-    void amendmentOfAFillThatVersion2CancelledScansNoHistory() {
-        StateFixture state = new StateFixture(2);
-        state.requireApplied(
-                createFill("a", "100", "0"),
-                new Cancel(createId(1, "x"), createId("a")),
-                new Genesis(new UUID(1, 2), 0, 3));
-        AtomicInteger recordCount = state.countScannedRecords();
-
-        state.requireApplied(createCorrection("c", "a", "70", "0"));
-
-        assertThatThrownBy(() -> assertThat(recordCount).hasValue(0))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("AtomicInteger(3)");
-    }
-
     @Test
     void ninthWaitingCancelOfAChainIsTriedAgain() {
         assertLastWaitingCancelApplies(8);

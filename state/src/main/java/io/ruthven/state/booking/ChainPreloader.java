@@ -7,32 +7,43 @@ import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Reversal;
 import io.ruthven.state.booking.ChainStore.Link;
+import io.ruthven.state.history.ChainUpdate;
 import io.ruthven.state.history.HistoryRecord;
 import io.ruthven.state.history.PreloadedRecords;
 import io.ruthven.state.prepare.PreparedBatch;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Reads the records that one batch's amendments, reversals and logged retries will need, so that apply does not block for the disk. */
 final class ChainPreloader {
     private static final CompletableFuture<Void> COMPLETED = CompletableFuture.allOf();
 
+    private final BookingContext context;
     private final HistoryRecorder recorder;
     private final PreloadedRecords records = new PreloadedRecords();
+    private final Set<FillId> scannedRootIds = new HashSet<>();
+    private final Map<Long, CompletableFuture<Map<FillId, ChainUpdate>>> scansByPosition = new HashMap<>();
 
-    ChainPreloader(HistoryRecorder recorder) {
-        this.recorder = recorder;
+    ChainPreloader(BookingContext context) {
+        this.context = context;
+        this.recorder = context.recorder();
     }
 
     /** Leaves the records with the resolved {@code batch}. The future completes on the sequencer, perhaps at once. */
-    static CompletableFuture<Void> preloadChains(HistoryRecorder recorder, PreparedBatch batch) {
+    static CompletableFuture<Void> preloadChains(BookingContext context, PreparedBatch batch) {
+        HistoryRecorder recorder = context.recorder();
         int firstRetryIndex = findPossibleRetry(recorder, batch, 0);
         if (batch.hasOnlyFills() && firstRetryIndex == batch.getCommandCount()) {
             return COMPLETED;
         }
-        ChainPreloader preloader = new ChainPreloader(recorder);
+        ChainPreloader preloader = new ChainPreloader(context);
         batch.setPreloadedRecords(preloader.records);
         List<CompletableFuture<?>> reads = new ArrayList<>();
         for (int index = 0; index < batch.getCommandCount(); index++) {
@@ -43,7 +54,7 @@ final class ChainPreloader {
                 for (Booking booking : IdentityCheck.getBookings(batch.getCommand(index))) {
                     if (booking instanceof Amendment amendment) {
                         recorder.prefetchKeys(amendment);
-                        reads.add(preloader.preloadChain(amendment.originalId()));
+                        reads.add(preloader.preloadChain(amendment.originalId(), true));
                     } else if (booking instanceof Reversal reversal) {
                         reads.add(preloader.preloadChain(reversal.originalId()));
                     }
@@ -84,11 +95,17 @@ final class ChainPreloader {
 
     /** A booking without a link is the root of its chain. The only revision of a back-office booking is its reversal. */
     CompletableFuture<Void> preloadChain(FillId id) {
+        return preloadChain(id, false);
+    }
+
+    private CompletableFuture<Void> preloadChain(FillId id, boolean isAmended) {
         return preloadRecord(id, PreloadedRecords.BOOKING_REVISION).thenCompose(booking -> {
             if (booking.isEmpty()) {
                 return COMPLETED;
             }
-            return HistoryRecorder.isFill(booking.get()) ? preloadRevisions(id, 0, 1) : preloadRoot(id);
+            return HistoryRecorder.isFill(booking.get())
+                    ? preloadRevisions(id, 0, 1, isAmended)
+                    : preloadRoot(id, isAmended);
         });
     }
 
@@ -113,23 +130,60 @@ final class ChainPreloader {
         reads.add(preloadRecord(id, AliasRules.CONFLICT_REVISION));
     }
 
-    private CompletableFuture<Void> preloadRoot(FillId id) {
+    private CompletableFuture<Void> preloadRoot(FillId id, boolean isAmended) {
         return preloadRecord(id, ChainStore.LINK_REVISION)
                 .thenCompose(link -> link.isPresent()
-                        ? preloadChain(Link.decode(HistoryRecorder.openChainValue(link.get()))
-                                .rootId())
-                        : preloadRevisions(id, 0, 1));
+                        ? preloadChain(
+                                Link.decode(HistoryRecorder.openChainValue(link.get()))
+                                        .rootId(),
+                                isAmended)
+                        : preloadRevisions(id, 0, 1, false));
     }
 
     /** Visits the revisions that {@link ChainStore} visits in its search for the latest. */
-    private CompletableFuture<Void> preloadRevisions(FillId rootId, int revision, int step) {
+    private CompletableFuture<Void> preloadRevisions(FillId rootId, int revision, int step, boolean isAmended) {
         if (step == 0) {
-            return COMPLETED;
+            return isAmended ? preloadRecordedSteps(rootId, revision) : COMPLETED;
         }
         return preloadRecord(rootId, revision + step)
                 .thenCompose(state -> state.isPresent()
-                        ? preloadRevisions(rootId, revision + step, step * 2)
-                        : preloadRevisions(rootId, revision, step / 2));
+                        ? preloadRevisions(rootId, revision + step, step * 2, isAmended)
+                        : preloadRevisions(rootId, revision, step / 2, isAmended));
+    }
+
+    /** Does the scans of {@link RecordedSteps}, if {@code lastRevision} precedes the active version 3. */
+    private CompletableFuture<Void> preloadRecordedSteps(FillId rootId, int lastRevision) {
+        HistoryRecord last = records.findRecord(rootId, lastRevision);
+        if (last == null
+                || last.getPosition() >= context.catalogs().getLog().getVersion3Position()
+                || !RecordedSteps.needsSteps(
+                        context,
+                        rootId,
+                        Chain.State.decode(HistoryRecorder.openChainValue(last)).cancelled())
+                || !scannedRootIds.add(rootId)) {
+            return COMPLETED;
+        }
+        return CompletableFuture.allOf(IntStream.rangeClosed(1, lastRevision)
+                .mapToObj(revision -> preloadRecord(rootId, revision)
+                        .thenCompose(state -> state.isPresent()
+                                ? preloadUpdate(rootId, state.get().getPosition())
+                                : COMPLETED))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private CompletableFuture<Void> preloadUpdate(FillId rootId, long position) {
+        return scansByPosition
+                .computeIfAbsent(position, key -> context.history().submitRead(() -> tryReadPosition(position)))
+                .thenAccept(updates -> Optional.ofNullable(updates.get(rootId)).ifPresent(records::addUpdate));
+    }
+
+    /** Runs on a worker. The date may have closed and lost its files meanwhile. If it has not, apply repeats the read. */
+    private Map<FillId, ChainUpdate> tryReadPosition(long position) {
+        try {
+            return ChainUpdateReader.readPosition(context.history(), position);
+        } catch (RuntimeException e) {
+            return Map.of();
+        }
     }
 
     private CompletableFuture<Optional<HistoryRecord>> preloadRecord(FillId id, int revision) {

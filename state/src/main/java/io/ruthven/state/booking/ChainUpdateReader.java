@@ -4,6 +4,7 @@ import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.command.Trade;
 import io.ruthven.protocol.history.HistoryEntry;
+import io.ruthven.state.history.ChainUpdate;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryRecord;
 import java.util.ArrayList;
@@ -11,47 +12,34 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Groups history records, in their order, by log position and chain. */
 final class ChainUpdateReader implements Consumer<HistoryRecord> {
-    /**
-     * What one command did to one chain.
-     *
-     * @param depthsById the amendments that it attached, in that order
-     * @param entries their entries and the continuations of the fill
-     */
-    record Update(long position, FillId rootId, Map<FillId, Integer> depthsById, List<HistoryEntry> entries) {
-        Stream<Trade> streamTrades() {
-            return entries.stream().map(entry -> (Trade) entry.command());
-        }
-    }
-
-    private final Consumer<Update> consumer;
+    private final Consumer<ChainUpdate> consumer;
     private final Map<FillId, List<HistoryEntry>> entriesById = new HashMap<>();
     private final Map<FillId, Map<FillId, Integer>> depthsByRootId = new LinkedHashMap<>();
     private long position;
 
-    private ChainUpdateReader(Consumer<Update> consumer) {
+    private ChainUpdateReader(Consumer<ChainUpdate> consumer) {
         this.consumer = consumer;
     }
 
     /** {@code scan} passes all records of some positions to its argument. */
-    static void readUpdates(Consumer<Consumer<HistoryRecord>> scan, Consumer<Update> consumer) {
+    static void readUpdates(Consumer<Consumer<HistoryRecord>> scan, Consumer<ChainUpdate> consumer) {
         ChainUpdateReader reader = new ChainUpdateReader(consumer);
         scan.accept(reader);
         reader.finishPosition();
     }
 
-    /** Requires that the chain of {@code rootId} has a revision at {@code position}. */
-    static Update readUpdate(FillHistory history, long position, FillId rootId) {
-        Map<FillId, Update> updates = new HashMap<>();
+    /** Returns the updates at {@code position} by the identities of their fills. */
+    static Map<FillId, ChainUpdate> readPosition(FillHistory history, long position) {
+        Map<FillId, ChainUpdate> updates = new HashMap<>();
         readUpdates(
                 reader -> FillHistory.scanRecords(history, position, position, reader),
                 update -> updates.put(update.rootId(), update));
-        return Objects.requireNonNull(updates.get(rootId));
+        return updates;
     }
 
     @Override
@@ -78,7 +66,7 @@ final class ChainUpdateReader implements Consumer<HistoryRecord> {
     }
 
     private void finishPosition() {
-        depthsByRootId.forEach((rootId, depthsById) -> consumer.accept(new Update(
+        depthsByRootId.forEach((rootId, depthsById) -> consumer.accept(new ChainUpdate(
                 position,
                 rootId,
                 depthsById,

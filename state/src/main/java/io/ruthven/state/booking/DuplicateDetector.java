@@ -178,7 +178,7 @@ final class DuplicateDetector {
             batch.setEarlyResult(commandIndex, result);
             return COMPLETED;
         }
-        ChainPreloader preloader = new ChainPreloader(context.recorder());
+        ChainPreloader preloader = new ChainPreloader(context);
         return CompletableFuture.allOf(bookings.stream()
                         .map(booking -> preloader.preloadChain(booking.id()))
                         .toArray(CompletableFuture<?>[]::new))

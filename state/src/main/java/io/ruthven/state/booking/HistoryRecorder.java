@@ -18,6 +18,7 @@ import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.RecordKind;
 import io.ruthven.protocol.number.Decimals;
 import io.ruthven.state.catalog.LogState;
+import io.ruthven.state.history.ChainUpdate;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryRecord;
 import io.ruthven.state.history.PreloadedRecords;
@@ -170,6 +171,15 @@ public final class HistoryRecorder {
     /** Requires that the revision exists. */
     long getChainPosition(FillId id, int revision) {
         return Objects.requireNonNull(findRecord(id, revision)).getPosition();
+    }
+
+    /** Requires that the chain of {@code rootId} has a revision at {@code position}. Blocks for a scan unless it is preloaded. */
+    ChainUpdate readChainUpdate(FillId rootId, long position) {
+        ChainUpdate preloaded = preloadedRecords == null ? null : preloadedRecords.findUpdate(rootId, position);
+        return preloaded != null
+                ? preloaded
+                : Objects.requireNonNull(
+                        ChainUpdateReader.readPosition(history, position).get(rootId));
     }
 
     /** Loads, with overlapping misses, the index memory for the keys that the first amendment of a fill uses. */

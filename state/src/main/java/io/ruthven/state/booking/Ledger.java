@@ -96,7 +96,7 @@ public final class Ledger {
 
     /** Starts the disk reads that the amendments and reversals of a parsed batch need. The future completes on the sequencer. */
     public CompletableFuture<Void> preloadChains(PreparedBatch batch) {
-        return ChainPreloader.preloadChains(context.recorder(), batch);
+        return ChainPreloader.preloadChains(context, batch);
     }
 
     /** Returns the number of pending amendments that wait for the trades of a resolved batch, up to {@code maxCount}. */

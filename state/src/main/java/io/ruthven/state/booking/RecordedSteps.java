@@ -8,6 +8,7 @@ import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Trade;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.RowChange;
+import io.ruthven.state.history.ChainUpdate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -20,9 +21,7 @@ final class RecordedSteps {
     static List<ChainTimeline.Step> readSteps(BookingContext context, Chain chain) {
         FillId rootId = chain.getRootId();
         List<ChainTimeline.Step> steps = new ArrayList<>();
-        if (chain.getContents() != null
-                && context.counters().getEpochDays(rootId.source()).stream()
-                        .allMatch(epochDay -> epochDay <= rootId.getEpochDay())) {
+        if (!needsSteps(context, rootId, chain.getContents() == null)) {
             return steps;
         }
         Execution previous = chain.getFirstContents();
@@ -45,6 +44,13 @@ final class RecordedSteps {
         return steps;
     }
 
+    /** Returns false if the winner of the chain of {@code rootId} holds on every trade date. */
+    static boolean needsSteps(BookingContext context, FillId rootId, boolean isCancelled) {
+        return isCancelled
+                || context.counters().getEpochDays(rootId.source()).stream()
+                        .anyMatch(epochDay -> epochDay > rootId.getEpochDay());
+    }
+
     /** Returns whether {@code winner} made the only change of its revision, which saves a scan on the sequencer. */
     private static boolean replacesDirectly(
             BookingContext context, Correction winner, Execution previous, long position) {
@@ -61,7 +67,7 @@ final class RecordedSteps {
 
     /** The links come from the cursor, because no lookup finds those of closed dates. */
     private static List<ChainTimeline.Step> readPosition(BookingContext context, long position, FillId rootId) {
-        ChainUpdateReader.Update update = ChainUpdateReader.readUpdate(context.history(), position, rootId);
+        ChainUpdate update = context.recorder().readChainUpdate(rootId, position);
         List<ChainTimeline.Step> steps = new ArrayList<>();
         for (HistoryEntry entry : update.entries()) {
             if (entry.command() instanceof Amendment amendment
@@ -84,7 +90,7 @@ final class RecordedSteps {
         return steps;
     }
 
-    private static boolean hasChangesOn(ChainUpdateReader.Update update, int epochDay) {
+    private static boolean hasChangesOn(ChainUpdate update, int epochDay) {
         return update.entries().stream()
                 .anyMatch(entry -> !entry.changes().isEmpty()
                         && ((Trade) entry.command()).id().getEpochDay() == epochDay);

@@ -6,8 +6,8 @@ import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Trade;
 import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.history.RowChange;
-import io.ruthven.state.booking.ChainUpdateReader.Update;
 import io.ruthven.state.catalog.Catalogs;
+import io.ruthven.state.history.ChainUpdate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * versions used live amounts, which do not depend on the order of amendments, so their changes stay.
  */
 final class TradeDateRepair {
-    private record Scan(long lastPosition, Map<FillId, List<Update>> updatesByRootId) {}
+    private record Scan(long lastPosition, Map<FillId, List<ChainUpdate>> updatesByRootId) {}
 
     /** The net changes, by row key, that the trade date of {@code booking} lacks. */
     private record Difference(Trade booking, Map<Long, RowChange> changesByKey) {}
@@ -65,10 +65,10 @@ final class TradeDateRepair {
         return () -> new Scan(lastPosition, UnorderedChains.findUpdates(history, catalogs.getClosedDates()));
     }
 
-    private void repairChain(FillId rootId, List<Update> scannedUpdates, Result result, String principal) {
+    private void repairChain(FillId rootId, List<ChainUpdate> scannedUpdates, Result result, String principal) {
         ChainStore chains = new ChainStore(context.recorder());
         Chain chain = chains.getChain(rootId);
-        List<Update> updates = addRevisions(chain, scannedUpdates);
+        List<ChainUpdate> updates = addRevisions(chain, scannedUpdates);
         ChainTimeline timeline = Objects.requireNonNull(chain.getTimeline(() -> readSteps(updates)));
         Map<Integer, Difference> differences = computeDifferences(timeline, updates);
         if (!blocksSplits(rootId.source(), differences.keySet())) {
@@ -89,20 +89,20 @@ final class TradeDateRepair {
     }
 
     /** Returns {@code scannedUpdates} and every other update that changed a row, in position order. */
-    private List<Update> addRevisions(Chain chain, List<Update> scannedUpdates) {
-        Map<Long, Update> updates = new TreeMap<>();
+    private List<ChainUpdate> addRevisions(Chain chain, List<ChainUpdate> scannedUpdates) {
+        Map<Long, ChainUpdate> updates = new TreeMap<>();
         scannedUpdates.forEach(update -> updates.put(update.position(), update));
         for (int revision = 1; revision <= chain.getStoredRevision(); revision++) {
             updates.computeIfAbsent(
                     context.recorder().getChainPosition(chain.getRootId(), revision),
-                    position -> ChainUpdateReader.readUpdate(context.history(), position, chain.getRootId()));
+                    position -> context.recorder().readChainUpdate(chain.getRootId(), position));
         }
         return List.copyOf(updates.values());
     }
 
-    private List<ChainTimeline.Step> readSteps(List<Update> updates) {
+    private List<ChainTimeline.Step> readSteps(List<ChainUpdate> updates) {
         List<ChainTimeline.Step> steps = new ArrayList<>();
-        for (Update update : updates) {
+        for (ChainUpdate update : updates) {
             update.depthsById().forEach((id, depth) -> {
                 context.rejectIfClosed(id);
                 Amendment amendment =
@@ -115,7 +115,7 @@ final class TradeDateRepair {
     }
 
     /** Returns by epoch day the changes that {@code timeline} implies, minus those of {@code updates}. */
-    private Map<Integer, Difference> computeDifferences(ChainTimeline timeline, List<Update> updates) {
+    private Map<Integer, Difference> computeDifferences(ChainTimeline timeline, List<ChainUpdate> updates) {
         Map<Integer, Difference> differences = new TreeMap<>();
         for (ChainTimeline.Replacement replacement :
                 new ChainTimeline(timeline.root(), List.of()).findReplacements(timeline)) {

@@ -2,8 +2,8 @@ package io.ruthven.state.booking;
 
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Trade;
-import io.ruthven.state.booking.ChainUpdateReader.Update;
 import io.ruthven.state.catalog.ClosedDates;
+import io.ruthven.state.history.ChainUpdate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +18,7 @@ final class UnorderedChains {
     private static final int MAX_CHAIN_COUNT = 10_000;
 
     private final ClosedDates closedDates;
-    private final Map<FillId, List<Update>> updatesByRootId = new TreeMap<>();
+    private final Map<FillId, List<ChainUpdate>> updatesByRootId = new TreeMap<>();
 
     /** Has only the chains with an amendment of a later date than their fill's. */
     private final Map<FillId, Integer> maxEpochDaysByRootId = new HashMap<>();
@@ -28,7 +28,7 @@ final class UnorderedChains {
     }
 
     /** Returns by fill the updates among {@link OpenHistory#scanInterleavedDates}. */
-    static Map<FillId, List<Update>> findUpdates(OpenHistory history, ClosedDates closedDates) {
+    static Map<FillId, List<ChainUpdate>> findUpdates(OpenHistory history, ClosedDates closedDates) {
         UnorderedChains chains = new UnorderedChains(closedDates);
         ChainUpdateReader.readUpdates(history::scanInterleavedDates, chains::checkOrder);
         if (!chains.updatesByRootId.isEmpty()) {
@@ -38,7 +38,7 @@ final class UnorderedChains {
     }
 
     /** Version 1 gave a pending amendment no entry when it attached, and recorded its changes under another booking. */
-    private void checkOrder(Update update) {
+    private void checkOrder(ChainUpdate update) {
         FillId rootId = update.rootId();
         if (closedDates.isClosed(rootId.getEpochDay()) || updatesByRootId.size() == MAX_CHAIN_COUNT) {
             return;
@@ -54,8 +54,8 @@ final class UnorderedChains {
         }
     }
 
-    private void collectUpdate(Update update) {
-        List<Update> updates = updatesByRootId.get(update.rootId());
+    private void collectUpdate(ChainUpdate update) {
+        List<ChainUpdate> updates = updatesByRootId.get(update.rootId());
         if (updates != null) {
             updates.add(update);
         }

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,6 +92,11 @@ public interface FillHistory extends KeyFilter {
      */
     default List<HistoryCursor> openParallelCursors(long firstPosition, long lastPosition) {
         return List.of(openCursor(firstPosition, lastPosition));
+    }
+
+    /** Runs {@code read}, which may open cursors, on a thread that may wait for the disk. It must not throw. */
+    default <T> CompletableFuture<T> submitRead(Supplier<T> read) {
+        return CompletableFuture.completedFuture(read.get());
     }
 
     /** Returns the position up to which the records and checkpoints may be only in the archive. Thread-safe. */

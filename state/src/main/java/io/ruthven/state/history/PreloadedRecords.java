@@ -15,7 +15,10 @@ public final class PreloadedRecords {
 
     private record Key(FillId id, int revision) {}
 
+    private record UpdateKey(FillId rootId, long position) {}
+
     private final Map<Key, HistoryRecord> records = new HashMap<>();
+    private final Map<UpdateKey, ChainUpdate> updates = new HashMap<>();
 
     public void addRecord(FillId id, int revision, HistoryRecord record) {
         records.put(new Key(id, revision), record);
@@ -24,6 +27,14 @@ public final class PreloadedRecords {
     /** Returns null unless the record existed when it was requested. */
     public @Nullable HistoryRecord findRecord(FillId id, int revision) {
         return records.get(new Key(id, revision));
+    }
+
+    public void addUpdate(ChainUpdate update) {
+        updates.put(new UpdateKey(update.rootId(), update.position()), update);
+    }
+
+    public @Nullable ChainUpdate findUpdate(FillId rootId, long position) {
+        return updates.get(new UpdateKey(rootId, position));
     }
 
     public void removeDatesBefore(int epochDay) {
