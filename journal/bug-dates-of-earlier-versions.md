@@ -30,5 +30,17 @@ the naive model; 32,000 seeds passed for each version. Also `TradeDateRepairTest
 
 **Cost.** Commands wait once for up to two scans of 10 million positions, and the sequencer looks up each affected fill.
 
-**Not fixed.** A closed date takes no change, and its extract is archived. A fill that a split or expiry has used is skipped, because that action
-was itself recorded from the wrong dates. So is what exceeds the limits. `TradeDateRepairTest` has two expected failures.
+## Fills that a split or expiry had used
+
+The first fix skipped them, on the guess that the action was itself recorded from the wrong dates. It was not: those versions used live amounts, which no
+order of amendments changes. The repair now moves such a fill's changes without converting them again.
+Tests: `upgradeRepairsAFillThatASplitHasConverted`, `repairBeforeAnActionGivesThePositionsOfVersion3`. No cost.
+
+## Not fixed
+
+**A closed date** (`upgradeRepairsAClosedDate`). No rule can repair it. A replica may have deleted that date's history, so replicas would compute different
+changes, and `CloseDates` has certified the archive as complete, which a new change would make false. The wrong extract is a file of the earlier release.
+The errors of a chain sum to zero, so live rows and the dates from its last amendment on are right.
+
+**An action that changed a later-dated booking** under its own date, in any order of amendments (`upgradeRepairsAnActionThatChangedALaterDatedBooking`).
+Reversing the action and booking it again repairs an open date (`bookingAnActionAgainRepairsItsDate`).

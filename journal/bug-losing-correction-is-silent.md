@@ -11,6 +11,6 @@ a chain of two, lost by the documented ranking. The load exited with 0 and no no
 | A new reason | Clients and history readers of 0.2.0 have the current protocol version, and could not decode it |
 | `applied` with `contents_differ` | Chosen. Every release decodes it |
 
-**Fix**, under version 3. The loader names the line and the remedy. **Test.** `LoadCommandTest.namesACorrectionThatDoesNotPrevail`.
+**Fix**, under version 3. The loader names the line and the remedy, and the FIX gateway logs the ID. **Test.** `LoadCommandTest.namesACorrectionThatDoesNotPrevail`.
 
 **Cost.** None. A resend has no reason, because every reloaded file with two successive corrections would get the notice.

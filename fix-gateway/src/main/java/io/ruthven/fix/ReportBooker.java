@@ -324,6 +324,10 @@ final class ReportBooker {
             (result.status() == Status.APPLIED ? appliedCount : duplicateCount).incrementAndGet();
             if (result.reason() == Reason.CANCELLED) {
                 cancelledCount.incrementAndGet();
+            } else if (result.hasLosingCorrection()) {
+                LOG.warn(
+                        "correction {} changed no current position, because another correction of its fill outranks it",
+                        MappedReport.listMembers(report.command()).get(0).id());
             }
         }
         return true;

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TradeDateRepairTest {
     private static final Genesis UPGRADE = new Genesis(new UUID(1, 2), 0, 3);
@@ -141,6 +142,40 @@ class TradeDateRepairTest {
         assertThatThrownBy(() -> assertThat(state.getRowsOfDate(0)).isEmpty())
                 .isInstanceOf(AssertionError.class)
                 .hasMessageContaining("quantity=70");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Tag("known-issue")
+    void upgradeRepairsAnActionThatChangedALaterDatedBooking(boolean isSplit) {
+        StateFixture upgraded = createStateWithLateAction(2, isSplit);
+
+        assertThatThrownBy(() -> assertEqualDates(upgraded, createStateWithLateAction(3, isSplit)))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining(isSplit ? "quantity=121" : "quantity=58");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,true", "1,false", "2,true", "2,false"})
+    void bookingAnActionAgainRepairsItsDate(int version, boolean isSplit) {
+        StateFixture upgraded = createStateWithLateAction(version, isSplit);
+
+        upgraded.requireApplied(createReversal(createAction(isSplit, 1, "action")), createAction(isSplit, 1, "again"));
+
+        assertEqualDates(upgraded, createStateWithLateAction(3, isSplit));
+    }
+
+    private static StateFixture createStateWithLateAction(int version, boolean isSplit) {
+        StateFixture state = new StateFixture(version);
+        state.requireApplied(
+                createFill("a", "100", "1"),
+                new Correction(
+                        createId(2, "b"),
+                        createId("a"),
+                        createFill("a", "42", "2").execution()),
+                createAction(isSplit, 1, "action"));
+        state.applyCommand(UPGRADE);
+        return state;
     }
 
     private static void assertEqualDates(StateFixture actual, StateFixture expected) {
