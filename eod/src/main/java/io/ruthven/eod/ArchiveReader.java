@@ -14,7 +14,9 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.Map;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the trades, opening positions and reversals of a {@link FillArchive}, without execution times and a cancel's checks. */
@@ -22,12 +24,13 @@ final class ArchiveReader {
     private ArchiveReader() {}
 
     /** Counts the bookings of {@code file} as the cluster's control totals do. */
-    static long countBookings(Path file) throws IOException {
+    static Map<Integer, Long> countBookingsBySource(Path file) throws IOException {
         try (CsvReader<NamedCsvRecord> csv = CsvReader.builder().ofNamedCsvRecord(FillArchive.openContents(file))) {
             return csv.stream()
                     .filter(line -> !Boolean.parseBoolean(line.getField("continuation"))
                             && !line.getField("action").equals("retirement"))
-                    .count();
+                    .collect(Collectors.groupingBy(
+                            line -> Integer.parseInt(line.getField("source")), Collectors.counting()));
         }
     }
 

@@ -1,7 +1,6 @@
 package io.ruthven.eod;
 
 import io.ruthven.client.file.OutputFile;
-import io.ruthven.eod.EndOfDayRequest.Option;
 import io.ruthven.eod.history.HistoryCsv;
 import io.ruthven.export.CsvExporter;
 import io.ruthven.export.ParquetExporter;
@@ -23,7 +22,6 @@ import java.nio.file.StandardCopyOption;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
@@ -59,8 +57,8 @@ public final class Extract {
     private final Path incompleteManifestFile;
     private final @Nullable Manifest existing;
 
-    /** Whether {@link #checkCluster} has found that another cluster wrote the existing extract. */
-    private boolean isForeign;
+    /** Null unless {@link #checkCluster} has found that another cluster wrote the existing extract. */
+    private @Nullable RestoreCheck restoreCheck;
 
     /** Checks that the locked {@code directory} holds no other date, so that a wrong path fails before anything is pinned. */
     Extract(Path directory, LocalDate tradeDate) throws IOException {
@@ -120,44 +118,17 @@ public final class Extract {
         }
         LedgerSummary summary = context.readSummary();
         // A restore may keep the cut and undo the closing.
-        isForeign = !belongsToCluster(existing, context)
+        boolean isForeign = !belongsToCluster(existing, context)
                 || existing.getClosedDates().stream().anyMatch(date -> !date.isBefore(summary.firstOpenDate()));
-        if (!isForeign) {
-            return;
+        if (isForeign) {
+            restoreCheck = new RestoreCheck(context, request, directory, existing);
+            restoreCheck.checkBookingCounts(summary);
         }
-        Map<LocalDate, Long> expectedCounts = existing.getOpenDateFillCounts();
-        // An archive also has the bookings that followed the cut.
-        for (LocalDate date : FillArchive.listDates(directory)) {
-            expectedCounts.merge(
-                    date, ArchiveReader.countBookings(FillArchive.resolveFile(directory, date)), Math::max);
-        }
-        boolean lacksBookings = expectedCounts.entrySet().stream()
-                .anyMatch(entry -> !entry.getKey().isBefore(summary.firstOpenDate())
-                        && OpenDate.countFills(summary.sources(), entry.getKey()) < entry.getValue());
-        if (!lacksBookings) {
-            return;
-        }
-        if (!request.hasOption(Option.RESTATE)) {
-            throw new EndOfDayException(
-                    "the output directory " + directory + " holds the extract of the cluster " + existing.getClusterId()
-                            + ", which has more bookings; after a restore, resend the fills of the open dates and pass --restate");
-        }
-        expectedCounts.forEach((date, expectedCount) -> {
-            long fillCount = OpenDate.countFills(summary.sources(), date);
-            if (date.isBefore(tradeDate)
-                    && !date.isBefore(summary.firstOpenDate())
-                    && fillCount < expectedCount
-                    && !request.hasOption(Option.CONFIRM)) {
-                throw new EndOfDayException("the extract of another cluster in " + directory + " has " + expectedCount
-                        + " bookings of " + date + ", but this cluster has " + fillCount
-                        + "; resend them, or pass --confirm to close that date without them");
-            }
-        });
     }
 
     /** Returns the marks version, which may be empty, of another cluster's extract. Requires {@link #checkCluster}. */
     Optional<String> findForeignMarksVersion() {
-        return Optional.ofNullable(isForeign ? existing : null).map(Manifest::getMarksVersion);
+        return Optional.ofNullable(restoreCheck != null ? existing : null).map(Manifest::getMarksVersion);
     }
 
     /** Returns whether a replaced extract of another cluster left a date open, whose archive is then in a later date's directory. */
@@ -190,10 +161,11 @@ public final class Extract {
 
     /** Writes the missing files that depend on the cut alone, and returns a manifest that lists them. */
     Manifest writeCut(JobContext context, Cut cut, EndOfDay endOfDay) throws IOException {
-        Manifest manifest =
-                existing != null && !isForeign && existing.getChecksum().equals(cut.getChecksum())
-                        ? existing
-                        : startRevision(context, cut, endOfDay);
+        Manifest manifest = existing != null
+                        && restoreCheck == null
+                        && existing.getChecksum().equals(cut.getChecksum())
+                ? existing
+                : startRevision(context, cut, endOfDay);
         writeExports(manifest, CUT_STEM, cut);
         SplitHistory splits = SplitSidecar.fetchSplits(context.client(), context.awaiter(), cut);
         if (splits.isKnown()) {
@@ -246,7 +218,8 @@ public final class Extract {
         SortedSet<LocalDate> closedDates = listRevisionArchives(context);
         if (existing == null) {
             requireNoForeignFiles(cut);
-        } else if (isForeign) {
+        } else if (restoreCheck != null) {
+            restoreCheck.checkReplacement(cut, endOfDay);
             String name = "cluster-" + existing.getClusterId();
             // A cut keeps its cluster ID through any number of restores.
             for (int number = 2;

@@ -29,12 +29,6 @@ record OpenDate(LocalDate tradeDate, List<SourceStatistics> sources) {
         return dates.stream().mapToLong(OpenDate::getLastPosition).max().orElse(0);
     }
 
-    static long countFills(List<SourceStatistics> sources, LocalDate date) {
-        return groupSources(sources, date::equals).stream()
-                .mapToLong(OpenDate::getFillCount)
-                .sum();
-    }
-
     long getFillCount() {
         return sources.stream().mapToLong(SourceStatistics::fillCount).sum();
     }

@@ -52,7 +52,7 @@ class RebookingArchiveTest {
         cluster.runJson("eod", "--trade-date=2026-03-03", "--output-directory", directory.resolve("eod/2026-03-03"));
         cluster.runJson("backup", "--output-directory", backup);
         runEndOfDay("2026-03-03");
-        restoreBackup(backup);
+        cluster.restoreBackup(backup);
         String row = "2026-03-02,9,late,1,1,8,10,,,\n";
         loadFills(row).assertExitStatus(0);
         runEndOfDay("2026-03-03");
@@ -80,7 +80,7 @@ class RebookingArchiveTest {
         cluster.runJson("backup", "--output-directory", backup);
 
         assertThat(cluster.runJson(restatement).get("closed_dates")).hasSize(1);
-        restoreBackup(backup);
+        cluster.restoreBackup(backup);
         assertThat(cluster.runJson(restatement).get("closed_dates")).hasSize(1);
         loadFills(SENT_ROWS, OPTION, "--extracts=" + directory.resolve("eod")).assertExitStatus(0);
         assertThat(getQuantity()).isEqualTo("3");
@@ -116,19 +116,10 @@ class RebookingArchiveTest {
         runEndOfDay("2026-03-04");
 
         for (int run = 0; run < 2; run++) {
-            restoreBackup(backup);
+            cluster.restoreBackup(backup);
             runEndOfDay("2026-03-04");
             assertThat(extract.resolve("fills-2026-03-02.csv.gz")).exists();
         }
-    }
-
-    private void restoreBackup(Path backup) throws IOException {
-        cluster.getCluster().stop();
-        Path dataDirectory = cluster.getCluster().getReplica(1).getDataDirectory();
-        Files.move(dataDirectory, Files.createTempDirectory(directory, "lost").resolve("replica"));
-        cluster.runCommand("restore", backup, "--id=1", "--data-directory", dataDirectory)
-                .assertExitStatus(0);
-        cluster.getCluster().start();
     }
 
     private CommandResult loadFills(String rows, Object... options) {

@@ -65,6 +65,16 @@ public final class ClusterFixture implements AutoCloseable {
         runJson("load", "marks", dataDirectory.resolve("marks.csv"), "--marks-version", "close");
     }
 
+    /** Replaces the data of a cluster of one replica by {@code backup}. */
+    public void restoreBackup(Path backup) throws IOException {
+        cluster.stop();
+        Path dataDirectory = cluster.getReplica(1).getDataDirectory();
+        Files.move(dataDirectory, Files.createTempDirectory(directory, "lost").resolve("replica"));
+        runCommand("restore", backup, "--id=1", "--data-directory", dataDirectory)
+                .assertExitStatus(0);
+        cluster.start();
+    }
+
     public Path writeCsv(String namePrefix, String contents) {
         try {
             return Files.writeString(Files.createTempFile(directory, namePrefix + "-", ".csv"), contents);

@@ -2,6 +2,7 @@ package io.ruthven.csv.booking;
 
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -29,6 +30,7 @@ final class AmendmentRows {
                         FillParser.SOURCE, Columns.TRADE_DATE, FillParser.ORIGINAL_FILL_ID, Columns.ORIGINAL_TRADE_DATE)
                 .map(input::getField)
                 .toList();
+        refuseExportedPendingCancels();
     }
 
     static boolean isAmendment(String action) {
@@ -38,6 +40,23 @@ final class AmendmentRows {
     /** Returns whether the file's amendments account for {@code field}, which marks the row as amended. */
     boolean explainsMark(CsvField field) {
         return (isAmendment(action.getRawText()) && !contradictsAction(field)) || isAmended();
+    }
+
+    /** An export or archive of the history omits checks that may have kept a pending cancel from taking effect. */
+    private void refuseExportedPendingCancels() {
+        BitSet reasonHeaders = ColumnChecks.findHeaders(input, "statusreason"::equals);
+        if (reasonHeaders.isEmpty()
+                || ColumnChecks.findHeaders(input, "continuation"::equals).isEmpty()) {
+            return;
+        }
+        input.addIgnoredFieldCheck(field -> {
+            if (reasonHeaders.get(field.getIndex())
+                    && field.hasText("pending")
+                    && action.getRawText().equals("cancel")) {
+                throw field.createError(
+                        "the history does not list every field that this cancel must match; load the source's own file");
+            }
+        });
     }
 
     /** A cancel has the ExecType H and the transaction type 1, and a correction has G and 2. */
