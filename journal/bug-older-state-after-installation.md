@@ -11,5 +11,4 @@ index, the load fell back to the empty state. Raft refused that state, but the s
 
 ## The sweep's other failure
 
-In seed 8082561 a marks commit applied under version 1. Its retry, 650 positions later, was rejected as `marks_deleted`, which the client reported as `unknown`. That reason is
-documented for an unloaded version whose history is deleted, but `MarksModel` never gives it, and expects a duplicate. The model is unchanged.
+Seed 8082561 is in [bug-repeated-deleted-marks.md](bug-repeated-deleted-marks.md).

@@ -7,6 +7,7 @@ import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.DeleteHistory;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.Reason;
@@ -88,6 +89,39 @@ class BookingModelTest {
                         Reason.ROW_HAS_BALANCE);
     }
 
+    @Test
+    void repeatedMarksLoadIsADuplicateAfterItsHistoryIsDeleted() {
+        assertThat(repeatDeletedMarks(3).status()).isEqualTo(Status.DUPLICATE);
+    }
+
+    @Test
+    void version2RejectsARepeatedMarksLoadAfterItsHistoryIsDeleted() {
+        assertThat(repeatDeletedMarks(2)).isEqualTo(Result.ofRejected(Reason.MARKS_DELETED));
+    }
+
+    /** Returns the result of the repeated commit. */
+    private Result repeatDeletedMarks(int version) {
+        Comparison comparison = new Comparison(0);
+        comparison.applyCommand(new Genesis(new UUID(1, 1), 0, version));
+        CommandGenerator.createReferenceData().forEach(comparison::applyCommand);
+        comparison.applyCommand(new Checkpoint());
+        List<Command> load = comparison.generator.createMarks();
+        load.forEach(comparison::applyCommand);
+        comparison.generator.createMarks().forEach(comparison::applyCommand);
+        comparison.endDate();
+        long deletedPosition = comparison.model.getPosition();
+        comparison.endDate();
+        Command commit = load.get(load.size() - 1);
+        comparison.applyCommand(commit);
+        Result rejection = Result.ofRejected(Reason.MARKS_DELETED);
+        assertThat(comparison.model.isValidResult(commit, rejection)).isFalse();
+
+        comparison.applyCommand(new DeleteHistory(deletedPosition));
+        Result result = comparison.applyCommand(commit);
+        assertThat(comparison.model.isValidResult(commit, rejection)).isEqualTo(version == 2);
+        return result;
+    }
+
     private final class Comparison {
         private final int seed;
         private final CommandGenerator generator;
@@ -136,7 +170,7 @@ class BookingModelTest {
             generator.advanceTradeDate();
         }
 
-        private void applyCommand(Command command) {
+        private Result applyCommand(Command command) {
             List<Row> previousRows = model.getRowsAt(model.getPosition());
             model.beginEntry(LOG_TIME_MICROS);
             model.applyCommand(command);
@@ -153,6 +187,7 @@ class BookingModelTest {
             if (result.status() == Status.APPLIED) {
                 appliedTypes.add(command.getType());
             }
+            return result;
         }
     }
 

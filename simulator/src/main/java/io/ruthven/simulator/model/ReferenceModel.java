@@ -69,6 +69,7 @@ public final class ReferenceModel {
 
     private final Map<Long, Command> commandsByPosition = new HashMap<>();
     private final Set<Command> version1Rejections = new HashSet<>();
+    private final Set<Command> deletedMarksCommits = new HashSet<>();
     private final Set<Command> submittedCommands = new HashSet<>();
     private final Set<Command> repeatedCommands = new HashSet<>();
     private long position;
@@ -190,6 +191,9 @@ public final class ReferenceModel {
     /** Returns whether a client that submitted {@code command} may receive {@code result} by now. */
     public boolean isValidResult(Command command, Result result) {
         List<? extends Booking> bookings = getBookings(command);
+        if (result.reason() == Reason.MARKS_DELETED && deletedMarksCommits.contains(command)) {
+            return result.status() == Status.REJECTED || (result.status() == Status.UNKNOWN && firstVersion == 1);
+        }
         if (result.status() == Status.UNKNOWN) {
             return mayBeUnknown(command, result.reason());
         }
@@ -296,11 +300,23 @@ public final class ReferenceModel {
         } else if (command instanceof MarksChunk chunk) {
             return marks.stageChunk(chunk);
         } else if (command instanceof CommitMarks commit) {
-            return marks.commitVersion(commit.version(), false);
+            return commitMarks(command, commit.version(), false);
         } else if (command instanceof CommitDatedMarks dated) {
-            return marks.commitVersion(dated.commit().version(), dated.asOf() != null);
+            return commitMarks(command, dated.commit().version(), dated.asOf() != null);
         }
         return applySimpleCommand(command) ? Result.ofApplied(position) : REJECTED;
+    }
+
+    /** Version 2 rejects the repeat of an unloaded version whose history is deleted, which depends on the checkpoints. */
+    private Result commitMarks(Command command, String version, boolean isDated) {
+        Result result = marks.commitVersion(version, isDated);
+        if (result.status() == Status.DUPLICATE
+                && !book.isAtLeastVersion3()
+                && !marks.isLoaded(version)
+                && result.position() <= getMaxOldestPosition()) {
+            deletedMarksCommits.add(command);
+        }
+        return result;
     }
 
     private Result applyBookings(List<? extends Booking> bookings) {

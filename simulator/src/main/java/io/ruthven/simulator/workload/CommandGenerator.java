@@ -154,7 +154,7 @@ public final class CommandGenerator {
         return fills;
     }
 
-    List<Command> createMarks() {
+    public List<Command> createMarks() {
         List<Mark> marks = INSTRUMENTS.stream()
                 .map(instrument -> new Mark(instrument.id(), createPrice(instrument)))
                 .toList();

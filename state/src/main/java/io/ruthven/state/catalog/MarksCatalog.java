@@ -129,7 +129,7 @@ public final class MarksCatalog {
             return Result.ofConflict(existing.position());
         }
         if (existing != null && !isReloadable(existing)) {
-            return isLoaded(existing.name()) || existing.position() > oldestPosition
+            return log.getVersion() >= 3 || isLoaded(existing.name()) || existing.position() > oldestPosition
                     ? Result.ofDuplicate(existing.position())
                     : Result.ofRejected(Reason.MARKS_DELETED);
         }
