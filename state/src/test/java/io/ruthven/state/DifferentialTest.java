@@ -12,10 +12,12 @@ import io.ruthven.state.history.HistoryCursor;
 import io.ruthven.state.prepare.PreparedBatch;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -25,30 +27,49 @@ class DifferentialTest {
     private static final int COMMAND_COUNT = 400;
 
     private final Set<CommandType> generatedTypes = EnumSet.of(CommandType.GENESIS);
+    private final Set<String> aliasOutcomes = new HashSet<>();
 
     @Test
     void resultsHistoryCheckpointsAndRebuiltCutsDependOnTheLogAlone() {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
-            compareMachines(seed);
+            compareMachines(seed, new TinyBookGenerator(seed)::generateCommands);
         }
 
         assertThat(generatedTypes).containsExactlyInAnyOrder(CommandType.values());
     }
 
-    private void compareMachines(int seed) {
-        TinyBookGenerator generator = new TinyBookGenerator(seed);
+    @Test
+    void everyOutcomeOfAnAliasCheckDependsOnTheLogAlone() {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            compareMachines(seed, new TinyBookGenerator(seed)::generateAliasCommands);
+        }
+
+        assertThat(aliasOutcomes)
+                .contains(
+                        "APPLIED NONE",
+                        "APPLIED PENDING",
+                        "DUPLICATE NONE",
+                        "CONFLICT CONTENTS_DIFFER",
+                        "CONFLICT AMBIGUOUS_ALIAS",
+                        "REJECTED AMBIGUOUS_ALIAS");
+    }
+
+    private void compareMachines(int seed, LongFunction<List<Command>> generator) {
         StateFixture reference = new StateFixture();
         StateFixture restored = new StateFixture();
         ByteWriter batch = new ByteWriter();
         List<Result> expected = new ArrayList<>();
         for (boolean isLast = false; !isLast; ) {
             isLast = reference.machine.getPosition() >= COMMAND_COUNT;
-            for (Command command : isLast
-                    ? List.<Command>of(new Checkpoint())
-                    : generator.generateCommands(reference.machine.getPosition())) {
+            for (Command command :
+                    isLast ? List.<Command>of(new Checkpoint()) : generator.apply(reference.machine.getPosition())) {
                 generatedTypes.add(command.getType());
                 command.encode(batch);
-                expected.add(applyWithoutFastPaths(reference, command));
+                Result result = applyWithoutFastPaths(reference, command);
+                expected.add(result);
+                if (command.getType() == CommandType.ALIASED_GROUP) {
+                    aliasOutcomes.add(result.status() + " " + result.reason());
+                }
                 if (reference.checkpoints.containsKey(reference.machine.getPosition())) {
                     assertThat(restored.applyBytes(batch.toByteArray()))
                             .as("seed %d", seed)

@@ -61,6 +61,7 @@ final class TinyBookGenerator {
 
     private final SplittableRandom random;
     private final List<Command> bookings = new ArrayList<>();
+    private List<Trade> aliasedMembers = List.of();
     private int day;
 
     TinyBookGenerator(long seed) {
@@ -95,6 +96,26 @@ final class TinyBookGenerator {
             case 16, 17, 18, 19, 20, 21 -> List.of(generateBooking(), generateAliasedGroup());
             default -> List.of(generateBooking());
         };
+    }
+
+    /** Does {@link #generateCommands}, but often returns legs or a repeat of a recent group, with a new alias check. */
+    List<Command> generateAliasCommands(long position) {
+        if (random.nextBoolean()) {
+            return generateCommands(position);
+        }
+        if (aliasedMembers.isEmpty() || random.nextBoolean()) {
+            Trade first = generateTrade();
+            Trade second = generateTrade();
+            aliasedMembers = random.nextInt(4) == 0 && (first instanceof Fill) == (second instanceof Fill)
+                    ? List.of(first, second)
+                    : List.of(first);
+        }
+        AliasCheck check = new AliasCheck(1, 1, "012", random.nextInt(-1, 3), random.nextInt(3), random.nextBoolean());
+        if (aliasedMembers.get(0) instanceof Fill fill && random.nextInt(3) == 0) {
+            FillId alias = check.replaceCode(fill.id(), check.codes().charAt(random.nextInt(3)));
+            return List.of(new Group(List.of(new Fill(alias, fill.execution())), check));
+        }
+        return List.of(new Group(aliasedMembers, check));
     }
 
     private List<Command> generateEndOfDay(long position) {
