@@ -14,6 +14,10 @@ Another showed that it does not confirm `RuthvenExecIdLength` for longer ExecIDs
 **Still open.** A PossDup resend that the venue's clock does not place before the last booking, such as one from the same second, looks like a missed report.
 A margin would leave reports unbooked in every upgrade at a busy venue. Test: `resendFromTheLastSecondBeforeAnUpgradeWithOtherIdSettingsIsNotBookedAgain`.
 
+No exact rule exists. Take two runs with the same old store and the same resent report: in one the old gateway booked it under another recipe and crashed, in the other it missed it while
+a second session of its source booked an equal quantity. Lookups under the new ID and the source's statistics are the same in both, and a gateway cannot list the booked IDs.
+A refusal would therefore hit the missed reports of every upgrade on an open date, to guard a change that the released manual forbids.
+
 **Tests.** `idSettingsCannotChangeTogetherWithTheUpgrade` and the three that follow it in `ReportBookerTest`.
 
 **Cost.** On the upgrade's open dates, a new fill with PossResend can need a confirmation and a replay. A run against a real replica of 0.1.0 showed that the

@@ -37,10 +37,22 @@ Two model testers broke the first version, and found older faults beside it.
 `AliasRulesTest`, `DifferentialTest`, and in `ReportBookerTest` those from `resentFillOfAnotherOrderIsNotDropped` on. The gateway's
 test cluster now runs the real state machine. The simulator does not generate the command.
 
-## Still open
+`DifferentialTest` had the command type, but with one member and no progress hash. A second workload now has legs and repeats, and must reach six outcomes.
+Generating the command in the simulator would change every seed's workload.
 
-Before version 3 the race and the amendment of an unbooked repeat remain, because those versions' rules cannot change
-(`simultaneousRepeatWithAnotherSellCodeIsNotBookedUnderVersion2`).
+## Before version 3
+
+Those versions record neither orders nor refusals, so the gateway now searches its own unbooked fills (`UnbookedRepeats`), and withholds an amendment that may
+belong to one. It does so under version 3 too: a test showed that a repeat from before the upgrade misdirected a cancel after it.
+Test: `amendmentOfARepeatThatVersion2LeftUnbookedWaitsForIt`. The cost is a directory listing per batch with amendments.
+
+Two cases remain, each with an expected-failure test.
+
+- The amendment precedes its repeat, or the store does not have the repeat. The gateway and the cluster then see exactly what they see when a venue amends a short sale as a plain sale,
+  which 0.2.0 books. Any rule treats both alike (`cancelThatPrecedesItsRepeatLeavesTheOtherOrderUnderVersion2`).
+- The race (`simultaneousRepeatWithAnotherSellCodeIsNotBookedUnderVersion2`). Under version 2, one fill excludes another only through a common identity, and a lookup can always
+  precede the other session's submission. Booking `E1:5` as `E1:2` would double it at a load or resend under its released ID. A second member that reserves a common ID
+  must be a trade, which the history and its exports would show. Refusing every code but one would leave all short sales unbooked. None of these was built.
 
 ## Cost
 

@@ -1,6 +1,7 @@
 package io.ruthven.fix;
 
 import io.ruthven.protocol.command.AliasCheck;
+import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.FillId;
@@ -24,6 +25,10 @@ record MappedReport(
     /** Returns the first member of the first candidate. */
     Booking getStatedBooking() {
         return listMembers(candidates.get(0)).get(0);
+    }
+
+    boolean isAliasedAmendment() {
+        return aliasCheck != null && getStatedBooking() instanceof Amendment;
     }
 
     /** Returns {@code id}, which is that of a fill or an original of this report, with each other Side code. */

@@ -96,9 +96,12 @@ final class OriginalResolver {
 
     /** Returns whether {@code command} amends a group and must wait for it in the gateway. */
     boolean awaitsGroup(Command command) {
-        return amendsGroup(command)
-                && !hasOriginal(command)
-                && findLoggedBooking(getId(command)).isEmpty();
+        return amendsGroup(command) && !hasOriginal(command) && !isLogged(command);
+    }
+
+    /** Returns whether the cluster has a booking with the identity of {@code command}. */
+    boolean isLogged(Command command) {
+        return findLoggedBooking(getId(command)).isPresent();
     }
 
     /** Returns why {@code command}, which is selected for {@code report}, could amend the wrong fill. */

@@ -11,6 +11,7 @@ import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -37,7 +38,7 @@ final class ReportBooker {
 
     private enum Handling {
         NORMAL,
-        /** An older form of the command would book its fill again. */
+        /** An older form of the command would book its fill again, or could amend another order's. */
         NEEDS_ALIAS_CHECK,
         /** The report is unbooked already, and the command only records its position. */
         UNBOOKED
@@ -53,6 +54,7 @@ final class ReportBooker {
     private final IdentityGuard identityGuard;
     private final UpgradeGuard upgradeGuard;
     private final ExchangeRegistry exchanges;
+    private final UnbookedRepeats unbookedRepeats;
     private final AtomicLong appliedCount = new AtomicLong();
     private final AtomicLong duplicateCount = new AtomicLong();
     private final AtomicLong skippedCount = new AtomicLong();
@@ -66,13 +68,16 @@ final class ReportBooker {
     /** The cluster has refused a command of a later version during the current chunk. */
     private volatile int maxVersion = Integer.MAX_VALUE;
 
-    ReportBooker(GatewaySettings settings, Cluster cluster, NameCache names) {
+    ReportBooker(GatewaySettings settings, Cluster cluster, NameCache names) throws IOException {
         this.settings = settings;
         this.cluster = cluster;
         this.names = names;
         identityGuard = new IdentityGuard(settings, cluster);
         upgradeGuard = new UpgradeGuard(settings, cluster);
         exchanges = new ExchangeRegistry(settings);
+        unbookedRepeats = new UnbookedRepeats(
+                new StoreLayout(settings).openDirectory(StoreLayout.UNBOOKED),
+                messages -> mapReports(messages, new ArrayList<>()));
     }
 
     /** Ends each wait with an exception after the client's timeout. */
@@ -137,6 +142,11 @@ final class ReportBooker {
         List<Command> commands = resolver.selectCommands();
         Set<FillId> aliasedIds =
                 acceptedVersion < CommandType.ALIASED_GROUP.getMinVersion() ? resolver.findAliasedFills() : Set.of();
+        UnbookedRepeats.Index chunkRepeats = UnbookedRepeats.Index.fromReports(chunk.stream()
+                .filter(report -> aliasedIds.contains(report.getStatedBooking().id())));
+        List<UnbookedRepeats.Index> earlierRepeats = chunk.stream().anyMatch(MappedReport::isAliasedAmendment)
+                ? unbookedRepeats.loadIndexes(remainder.unbooked())
+                : List.of();
         List<ResolvedReport> resolved = new ArrayList<>(chunk.size());
         List<StoredReport> refused = new ArrayList<>();
         for (int index = 0; index < chunk.size(); index++) {
@@ -144,7 +154,9 @@ final class ReportBooker {
             Command command = commands.get(index);
             Optional<String> refusal = report.isUnbooked()
                     ? Optional.empty()
-                    : resolver.findMismatch(report, command).or(() -> upgradeGuard.findRefusal(report));
+                    : resolver.findMismatch(report, command)
+                            .or(() -> findAmbiguity(resolver, report, command, earlierRepeats))
+                            .or(() -> upgradeGuard.findRefusal(report));
             refusal.ifPresent(reason -> refused.add(new StoredReport(report.message(), reason)));
             if (report.isUnbooked() || refusal.isPresent()) {
                 if (report.getStatedBooking() instanceof Amendment) {
@@ -158,12 +170,28 @@ final class ReportBooker {
                         report.message(),
                         report.addAliasCheck(command),
                         aliasedIds.contains(report.getStatedBooking().id())
+                                        || findAmbiguity(resolver, report, command, List.of(chunkRepeats))
+                                                .isPresent()
                                 ? Handling.NEEDS_ALIAS_CHECK
                                 : Handling.NORMAL));
             }
         }
         remainder.unbooked().addAll(refused);
         return resolved;
+    }
+
+    /** Returns a refusal if {@code command} has a booked original, but {@code report} may amend one of {@code repeats}. */
+    private static Optional<String> findAmbiguity(
+            OriginalResolver resolver, MappedReport report, Command command, List<UnbookedRepeats.Index> repeats) {
+        if (!report.isAliasedAmendment()) {
+            return Optional.empty();
+        }
+        return repeats.stream()
+                .flatMap(index -> index.findOtherOriginal(report, command).stream())
+                .findFirst()
+                .filter(id -> resolver.hasOriginal(command) && !resolver.isLogged(command))
+                .map(id -> "may amend the unbooked fill " + id.text()
+                        + ", whose ExecID is booked with another Side code; resolve that fill, and replay");
     }
 
     /**
@@ -212,7 +240,8 @@ final class ReportBooker {
         if (!resolver.hasOriginal(candidate)) {
             return Optional.of(pending);
         }
-        Optional<String> mismatch = resolver.findMismatch(reports.get(0), candidate);
+        Optional<String> mismatch = resolver.findMismatch(reports.get(0), candidate)
+                .or(() -> findAmbiguity(resolver, reports.get(0), candidate, unbookedRepeats.loadIndexes(List.of())));
         if (mismatch.isPresent()) {
             return Optional.of(new StoredReport(pending.message(), mismatch.get()));
         }

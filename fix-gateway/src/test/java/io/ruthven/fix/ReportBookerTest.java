@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -741,12 +742,63 @@ class ReportBookerTest {
         assertThat(store.replayReports(cluster)).isEqualTo(new ReportCounts(0, 0, 0, 1));
     }
 
+    @ParameterizedTest
+    @CsvSource({"H,2,2,false", "G,2,2,false", "H,5,2,false", "H,2,3,false", "H,2,2,true"})
+    void amendmentOfARepeatThatVersion2LeftUnbookedWaitsForIt(
+            String type, int side, int laterVersion, boolean isOneBatch) throws Exception {
+        cluster.version = 2;
+        GatewayStore store = new GatewayStore(GatewayFixture.loadSettings(directory));
+        List<String> reports = List.of(
+                frameReport("17=E1|37=A|150=F|" + SHORT_SALE),
+                frameReport("17=E1|37=B|150=F|" + SALE),
+                frameReport("17=C1|19=E1|37=B|150=" + type + "|" + SALE.replace("54=2", "54=" + side)));
+        int batchSize = isOneBatch ? 3 : 2;
+        store.addRemainder(createBooker().bookReports(reports.subList(0, batchSize)));
+        cluster.version = laterVersion;
+        store.addRemainder(createBooker().bookReports(reports.subList(batchSize, 3)));
+
+        assertThat(store.replayReports(cluster).unbooked()).isEqualTo(2);
+        assertThat(cluster.appliedIds).containsExactly("E1:5");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,E1:2", "false,E1:5"})
+    void amendmentIsReplayedOnceTheRepeatIsLoadedOrDismissed(boolean isLoaded, String expectedOriginal)
+            throws Exception {
+        cluster.version = 2;
+        GatewayStore store = bookAndResolveReports(
+                "", "17=E1|150=F|" + SHORT_SALE, "17=E1|150=F|" + SALE, "17=C1|19=E1|150=H|" + SALE);
+        assertThat(store.listUnbooked()).last().asString().contains("may amend the unbooked fill E1:2");
+        if (isLoaded) {
+            cluster.submit(new Fill(createId("E1:2"), getExecution("E1:5"))).join();
+        } else {
+            store.dismissEntries(Set.of(store.listUnbooked().get(0).getId()));
+        }
+
+        assertThat(store.replayReports(cluster).unbooked()).isZero();
+        assertThat(((Cancel) cluster.bookings.get(createId("C1:2"))).originalId())
+                .isEqualTo(createId(expectedOriginal));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"A,true", "B,false"})
+    void pendingCancelIgnoresOnlyAnotherOrdersUnbookedRepeat(String order, boolean isCancelled) throws Exception {
+        cluster.version = 2;
+        bookAndResolveReports(
+                "",
+                "17=C1|19=E1|37=" + order + "|150=H|" + SALE,
+                "17=E1|37=A|150=F|" + SHORT_SALE,
+                "17=E1|37=B|150=F|" + SALE);
+
+        assertThat(cluster.appliedIds.contains("C1:5")).isEqualTo(isCancelled);
+    }
+
     @Test
     @Tag("known-issue")
-    void cancelOfAnUnbookedRepeatLeavesTheOtherOrderUnderVersion2() throws Exception {
+    void cancelThatPrecedesItsRepeatLeavesTheOtherOrderUnderVersion2() throws Exception {
         cluster.version = 2;
-        bookReports(createBooker(), "17=E1|37=A|150=F|" + SHORT_SALE, "17=E1|37=B|150=F|" + SALE);
-        bookReports(createBooker(), "17=C1|19=E1|37=B|150=H|" + SALE);
+        bookAndResolveReports(
+                "", "17=E1|37=A|150=F|" + SHORT_SALE, "17=C1|19=E1|37=B|150=H|" + SALE, "17=E1|37=B|150=F|" + SALE);
 
         assertThatThrownBy(() -> assertThat(String.valueOf(cluster.bookings.get(createId("C1:2"))))
                         .doesNotContain("E1:5"))
