@@ -14,6 +14,10 @@ The session counted the venue's Logout, number 1. The venue then reset and used 
 
 `SequenceStore` does not advance in an unused sequence until a Logon arrives. Testing only the phase, as proposed, would also skip the Logon's own number, because the phase changes after it is counted.
 
+That fix was too narrow, as a model tester of the FIX gateway showed: a demoted primary refused three Logons in mid-session, the new primary used the same numbers for
+fills, and 3 of 7 were lost without a gap. The number now never advances on a connection without a Logon
+(`MissedReportTest.numberOfALogoutThatRefusesALaterLogonIsRequested`).
+
 ## Tests
 
 `FixSessionTest.refusedFirstLogonDoesNotUseSequenceNumber` failed before the fix.

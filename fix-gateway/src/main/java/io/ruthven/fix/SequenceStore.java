@@ -256,8 +256,8 @@ final class SequenceStore implements MessageStore {
 
     @Override
     public void incrNextTargetMsgSeqNum() {
-        // A venue that refuses a Logon before it opens uses the number of that Logout again after its reset.
-        if (hasLogon || phase != Phase.UNUSED) {
+        // A venue that refuses a Logon may use the number of that Logout again, as after a reset or a failover.
+        if (hasLogon) {
             nextInbound.incrementAndGet();
         }
     }

@@ -61,6 +61,19 @@ class MissedReportTest {
     }
 
     @Test
+    void numberOfALogoutThatRefusesALaterLogonIsRequested() throws Exception {
+        try (ScriptedVenue venue = new ScriptedVenue(directory, cluster, LONG_TIMEOUT).acceptLogon(1)) {
+            venue.sendMessage("5", 2, "");
+            venue.awaitDisconnect();
+            venue.acceptConnection();
+            venue.sendMessage("5", 3, "58=not the primary|");
+            venue.awaitDisconnect();
+
+            assertThat(venue.acceptLogon(5).readField(7)).isEqualTo("3");
+        }
+    }
+
+    @Test
     void longRangeIsRequestedInChunksEvenWithoutOrigSendingTime() throws Exception {
         try (ScriptedVenue venue = new ScriptedVenue(directory, cluster, LONG_TIMEOUT).acceptLogon(6000)) {
             assertThat(venue.readField(16)).isEqualTo("2500");
