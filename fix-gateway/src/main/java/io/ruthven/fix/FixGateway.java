@@ -15,6 +15,7 @@ import org.slf4j.LoggerFactory;
 import quickfix.ConfigError;
 import quickfix.DefaultSessionSchedule;
 import quickfix.FieldConvertError;
+import quickfix.Initiator;
 import quickfix.SocketAcceptor;
 import quickfix.SocketInitiator;
 import quickfix.mina.SessionConnector;
@@ -84,7 +85,9 @@ public final class FixGateway {
 
     private void runSession(SequenceStore sequence, ReportPipeline pipeline) throws ConfigError, InterruptedException {
         ResendMonitor monitor = new ResendMonitor(settings, sequence);
-        ReportFilter filter = new ReportFilter(pipeline::addReport, settings.logonTimeoutSeconds);
+        HostRotation hosts = new HostRotation();
+        ReportFilter filter =
+                new ReportFilter(pipeline::addReport, hosts::handleDisconnect, settings.logonTimeoutSeconds);
         DropCopyApplication application = new DropCopyApplication(filter, sequence, settings.trustsGapFills);
         SessionConnector connector = settings.isAcceptor
                 ? new SocketAcceptor(
@@ -111,6 +114,11 @@ public final class FixGateway {
         GatewayMetrics metrics = new GatewayMetrics(settings, store, booker, connector::isLoggedOn);
         try (metrics) {
             connector.start();
+            // Through a proxy, only the first host is reached and verified.
+            if (connector instanceof SocketInitiator initiator
+                    && !settings.sessionSettings.isSetting(settings.sessionId, Initiator.SETTING_PROXY_TYPE)) {
+                hosts.attachInitiator(initiator);
+            }
             var unused = refresher.scheduleWithFixedDelay(
                     this::refreshFromCluster, REFRESH_INTERVAL_SECONDS, REFRESH_INTERVAL_SECONDS, TimeUnit.SECONDS);
             commitUntil(() -> stopRequest.isDone() || pipeline.hasFailed(), sequence, pipeline, monitor);

@@ -29,7 +29,12 @@ final class ReportFilter extends IoFilterAdapter {
     private final Consumer<ReceivedReport> reportConsumer;
     private final int logonTimeoutSeconds;
 
-    ReportFilter(Consumer<ReceivedReport> reportConsumer, int logonTimeoutSeconds) {
+    /** Receives whether a closed connection had a Logon. */
+    private final Consumer<Boolean> disconnectListener;
+
+    ReportFilter(
+            Consumer<ReceivedReport> reportConsumer, Consumer<Boolean> disconnectListener, int logonTimeoutSeconds) {
+        this.disconnectListener = disconnectListener;
         this.logonTimeoutSeconds = logonTimeoutSeconds;
         this.reportConsumer = reportConsumer;
     }
@@ -89,7 +94,7 @@ final class ReportFilter extends IoFilterAdapter {
 
     @Override
     public void sessionClosed(NextFilter next, IoSession session) {
-        connections.remove(session);
+        disconnectListener.accept(connections.remove(session) != null);
         next.sessionClosed(session);
     }
 
