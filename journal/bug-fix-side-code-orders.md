@@ -44,6 +44,7 @@ Generating the command in the simulator would change every seed's workload.
 
 Those versions record neither orders nor refusals, so the gateway now searches its own unbooked fills (`UnbookedRepeats`), and withholds an amendment that may
 belong to one. It does so under version 3 too: a test showed that a repeat from before the upgrade misdirected a cancel after it.
+The first attempt also withheld the cancel after a flagged copy without an order, which `ReleasedStoreTest` caught.
 Test: `amendmentOfARepeatThatVersion2LeftUnbookedWaitsForIt`. The cost is a directory listing per batch with amendments.
 
 Two cases remain, each with an expected-failure test.

@@ -23,9 +23,11 @@ import java.util.stream.Stream;
 final class UnbookedRepeats {
     /** The order hashes of some of those fills. */
     record Index(Map<FillId, Set<Long>> ordersById) {
+        /** Omits the fills that version 3 counts as copies of the booked one. */
         static Index fromReports(Stream<MappedReport> reports) {
-            return new Index(reports.filter(
-                            report -> report.getStatedBooking() instanceof Fill && report.aliasCheck() != null)
+            return new Index(reports.filter(report -> report.getStatedBooking() instanceof Fill
+                            && report.aliasCheck() != null
+                            && !report.aliasCheck().assumesSameOrder())
                     .collect(Collectors.groupingBy(
                             report -> report.getStatedBooking().id(),
                             Collectors.mapping(
