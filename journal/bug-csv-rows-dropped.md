@@ -47,3 +47,11 @@ marks (1318), or a line break and a quoted tab (3957). The other tests are `refu
 `skipsTitleWithCompactDate`. Only records with a quoted line break, and titles, pay for the check.
 
 Not detectable: `-1,000` in a row that also omits its last field is a well-formed row with other values.
+
+## A row that lost a field
+
+A model tester of the connectors removed the quantity of a middle row. Its price was booked as the quantity, and its fee as the price, because only a last row was checked for its width.
+
+Refusing every short row would refuse the writers that omit empty trailing fields. A row is now refused if it is the file's only short one, and the column after its read numbers
+is numeric, so that both readings fit. The remedy is one separator. Several short rows still count as omitted fields. Tests: two refused and three accepted rows of `BrokerFileTest`.
+A file with a short row takes up to two more passes.

@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Answers questions about whole columns with a separate pass over the file. All segments share one. Thread-safe. */
 final class ColumnScanner {
@@ -26,6 +27,7 @@ final class ColumnScanner {
     private final Map<Integer, Integer> wordCountsByColumn = new ConcurrentHashMap<>();
     private final Map<Function<List<String>, ?>, Set<Object>> keysByFunction = new ConcurrentHashMap<>();
     private volatile long truncatedLineNumber = -1;
+    private volatile @Nullable Boolean hasOneShortRow;
 
     ColumnScanner(SourceFile file, Header header) {
         this.file = file;
@@ -135,6 +137,23 @@ final class ColumnScanner {
             truncatedLineNumber = file.hasFinalLineEnd() ? 0 : findNarrowestLastLine();
         }
         return truncatedLineNumber;
+    }
+
+    /** Returns whether exactly one row has fewer fields than the header, apart from totals. */
+    boolean hasOneShortRow() {
+        if (hasOneShortRow == null) {
+            int shortRowCount = 0;
+            try (RowReader scan = openRows()) {
+                while (shortRowCount < 2 && scan.nextRow()) {
+                    RowBuffer row = scan.getRow();
+                    if (row.getWrittenWidth() < header.names().size() && !RowStructure.startsWithTotalLabel(row)) {
+                        shortRowCount++;
+                    }
+                }
+            }
+            hasOneShortRow = shortRowCount == 1;
+        }
+        return hasOneShortRow;
     }
 
     /** Returns whether two columns have the same value in every row, as {@code normalizer} spells it. */

@@ -1,6 +1,7 @@
 package io.ruthven.csv;
 
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 final class RowStructure {
     private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)(.+ |sub-?)?totals?( for .+)?:?");
     private static final int MAX_LABEL_LENGTH = 200;
+    private static final double MIN_NUMERIC_SHARE = 0.5;
+    private static final Predicate<String> IS_AMOUNT = RowStructure::isAmount;
     private static final String REMEDY = "Put quotation marks around a value that contains the field separator";
 
     private final Header header;
@@ -80,6 +83,10 @@ final class RowStructure {
         return text.length() <= MAX_LABEL_LENGTH && TOTAL_LABEL.matcher(text).matches();
     }
 
+    private static boolean isAmount(String text) {
+        return !text.isEmpty() && NumberParser.isNumber(CurrencySign.removeSign(text));
+    }
+
     void checkFields() {
         int columnCount = header.names().size();
         if (row.getWidth() > columnCount) {
@@ -140,12 +147,32 @@ final class RowStructure {
         }
     }
 
-    /** Refuses the last row of a file that seems to end inside it. */
+    /** Refuses the last row of a file that seems to end inside it, and a row that may have lost a field before a number. */
     void checkComplete() {
         if (row.getWrittenWidth() < header.names().size() && row.getLineNumber() == scanner.findTruncatedLine()) {
             throw rows.createError(
                     "the file seems to be truncated: its last row has no line end and only " + row.getWrittenWidth()
                             + " of " + header.names().size() + " fields. If the row is complete, add a line end");
+        }
+        if (row.getWrittenWidth() >= header.names().size() || !scanner.hasOneShortRow()) {
+            return;
+        }
+        int endIndex = 0;
+        for (int index : numericIndexes) {
+            if (index < endIndex || !IS_AMOUNT.test(row.getString(index))) {
+                continue;
+            }
+            endIndex = index;
+            while (IS_AMOUNT.test(row.getString(endIndex))) {
+                endIndex++;
+            }
+            if (scanner.computeShare(endIndex, IS_AMOUNT) >= MIN_NUMERIC_SHARE) {
+                throw rows.createError("only this row has fewer fields than the header, " + row.getWrittenWidth()
+                        + " of "
+                        + header.names().size() + ", so " + CsvField.quoteValue(row.getString(endIndex - 1))
+                        + " may belong to " + CsvField.quoteValue(header.names().get(endIndex))
+                        + ". If only its last values are empty, add their field separators");
+            }
         }
     }
 }
