@@ -6,12 +6,10 @@ import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
 import io.ruthven.csv.InputField;
 import io.ruthven.protocol.command.Instrument;
-import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -30,10 +28,6 @@ public final class ColumnChecks {
     private static final Pattern POWER_OF_TEN = Pattern.compile("10*([.,]0+)?");
     private static final Predicate<String> IS_NO_POWER_OF_TEN =
             POWER_OF_TEN.asMatchPredicate().negate();
-    private static final Set<String> CONTRACT_HEADERS =
-            Set.of("strike", "strikeprice", "contractmonth", "maturitymonthyear");
-    private static final Set<String> OPTION_TYPE_HEADERS = Set.of("putcall", "callput", "optiontype", "right");
-    private static final Pattern NONZERO_DIGIT = Pattern.compile("[1-9]");
 
     private ColumnChecks() {}
 
@@ -43,22 +37,7 @@ public final class ColumnChecks {
         input.acceptCurrencySigns(createSignCheck(instrumentField, instruments));
         createUnitsCheck(input::getField, instrumentField, instruments).ifPresent(input::addRowCheck);
         checkCurrencies(input, () -> instrument.get().map(Instrument::currency));
-        BitSet contractHeaders = findHeaders(input, CONTRACT_HEADERS::contains);
-        BitSet optionTypeHeaders = findHeaders(input, OPTION_TYPE_HEADERS::contains);
-        Consumer<CsvField> contractCheck = field -> {
-            String keyword = field.getKeyword();
-            boolean namesContract = keyword.equals("put")
-                    || keyword.equals("call")
-                    || (optionTypeHeaders.get(field.getIndex()) && (keyword.equals("p") || keyword.equals("c")))
-                    || (contractHeaders.get(field.getIndex())
-                            && NONZERO_DIGIT.matcher(field.getText()).find());
-            if (namesContract
-                    && instrument.get().filter(ColumnChecks::isUnderlying).isPresent()) {
-                throw field.createError("the row describes an option or a future, but " + instrumentField.getText()
-                        + " seems to be its underlying; pass --column symbol=HEADER for the contract's symbol, or --ignore-column "
-                        + field.getQuotedHeader());
-            }
-        };
+        Consumer<CsvField> contractCheck = new QualifierCheck(input, instrumentField, instruments)::checkField;
         input.addIgnoredFieldCheck(contractCheck);
         CsvField synonym = instrumentField.getSynonym();
         if (synonym != null) {
@@ -178,12 +157,6 @@ public final class ColumnChecks {
             throw multiplier.createError("the multiplier of " + instrument.symbol() + " is "
                     + instrument.multiplier().toPlainString());
         }
-    }
-
-    /** A contract's symbol has the digits of its expiry or strike. */
-    private static boolean isUnderlying(Instrument instrument) {
-        return instrument.multiplier().compareTo(BigDecimal.ONE) == 0
-                && !NONZERO_DIGIT.matcher(instrument.symbol()).find();
     }
 
     static BitSet findHeaders(CsvInput input, Predicate<String> normalizedNameFilter) {
