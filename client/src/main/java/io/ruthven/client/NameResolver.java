@@ -3,16 +3,18 @@ package io.ruthven.client;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.Symbols;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.ReferenceFilter;
 import io.ruthven.protocol.wire.RequestFailedException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 
 /**
- * Finds the IDs of account names and symbols. A name matches exactly or, failing that, in another letter case. An unknown
+ * Finds the IDs of account names and symbols. A name matches exactly or, failing that, in another letter case (see {@link Symbols}). An unknown
  * name fails with {@link ErrorCode#NOT_FOUND}, and one of several entries with {@link ErrorCode#FAILED_PRECONDITION}.
  * Each call makes a replica scan the table, so a frequent reader keeps the ID.
  */
@@ -25,13 +27,14 @@ public final class NameResolver {
 
     public CompletableFuture<Integer> resolveAccount(String name) {
         return selectAccounts(List.of(name), false)
-                .thenApply(accounts ->
-                        selectOne("account", name, accounts, Account::name).id());
+                .thenApply(accounts -> selectOne("account", name, accounts, Account::name, String::equalsIgnoreCase)
+                        .id());
     }
 
     public CompletableFuture<Integer> resolveInstrument(String symbol) {
         return selectInstruments(List.of(symbol), false)
-                .thenApply(instruments -> selectOne("instrument", symbol, instruments, Instrument::symbol)
+                .thenApply(instruments -> selectOne(
+                                "instrument", symbol, instruments, Instrument::symbol, Symbols::isSameSymbol)
                         .id());
     }
 
@@ -59,13 +62,18 @@ public final class NameResolver {
                         filter.selectInstruments(new ByteReader(answer.value()).readList(Instrument::decode)));
     }
 
-    private static <T> T selectOne(String kind, String name, List<T> entries, Function<T, String> nameGetter) {
+    private static <T> T selectOne(
+            String kind,
+            String name,
+            List<T> entries,
+            Function<T, String> nameGetter,
+            BiPredicate<String, String> isSameName) {
         List<T> matches = entries.stream()
                 .filter(entry -> nameGetter.apply(entry).equals(name))
                 .toList();
         if (matches.isEmpty()) {
             matches = entries.stream()
-                    .filter(entry -> nameGetter.apply(entry).equalsIgnoreCase(name))
+                    .filter(entry -> isSameName.test(nameGetter.apply(entry), name))
                     .toList();
         }
         if (matches.isEmpty()) {

@@ -43,12 +43,12 @@ class BrokerFileTest {
         cluster = ClusterFixture.start(directory, LocalClusterSettings.DEFAULT.withReplicaCount(1));
         loadLines(
                         "instruments",
-                        "instrument_id,symbol,multiplier,currency / 1,ACME,1,USD / 2,S,1,USD / 3,000002,1,CNY / 4,SAP,1,EUR")
+                        "instrument_id,symbol,multiplier,currency / 1,ACME,1,USD / 2,S,1,USD / 3,000002,1,CNY / 4,SAP,1,EUR / 41,BCPC,1,USD / 42,7203,1,JPY / 43,ACME.B,1,USD / 44,BTC-PERP,1,USD / 45,18999,1,HKD / 46,TpC,1,USD / 47,TPC,1,USD")
                 .assertExitStatus(0);
         loadLines(
                         "accounts",
                         "account_id,name"
-                                + IntStream.rangeClosed(1, 199)
+                                + IntStream.rangeClosed(1, 299)
                                         .mapToObj(id -> " / " + id + ",a" + id)
                                         .collect(Collectors.joining()))
                 .assertExitStatus(0);
@@ -69,6 +69,15 @@ class BrokerFileTest {
             fill_id,symbol,Code,qty,price / a,ACME,0,4,1 / b,ACME,1,-1,1 | | 1 3 -3
             fill_id,symbol,Code,qty,price / a,ACME,2,1,1 / b,ACME,3,1,1 | --value side=buy | 1 2 -2
             fill_id,symbol,Way,qty,price / a,ACME,Buy,4,1 | | 1 4 -4
+            fill_id,symbol,qty,price / a,acme,-4,1 / b,Acme,-4,1 | | 1 -8 8
+            fill_id,symbol,qty,price,Symbol Suffix / a,ACME.B,-4,1,B / b,ACME.B,-4,1,N/A | | 43 -8 8
+            fill_id,instrument_id,qty,price,Symbol Suffix / a,46,-4,1,PRC | | 46 -4 4
+            fill_id,symbol,qty,price,Security Type,Expiry / a,BTC-PERP,-4,1,FUT, | | 44 -4 4
+            fill_id,symbol,qty,price,Security Type,Order Expiry / a,ACME,-4,1,STK,2027-03-19 | | 1 -4 4
+            fill_id,symbol,qty,price,Put/Call,Strike / a,18999,-4,1,Call,400 | | 45 -4 4
+            fill_id,symbol,qty,price,Fee,Note / a,ACME,-4,1,0.3 / b,ACME,-4,1,0.3,late | | 1 -8 8
+            fill_id,symbol,qty,price,Fee / a,ACME,-4,1,0.3 / b,ACME,-4,1, | | 1 -8 8
+            fill_id,symbol,qty,price,Fee / a,ACME,-4,1,0.3 / b,ACME,-4,1 / c,ACME,-4,1 | | 1 -12 12
             fill_id,symbol,Way,qty,price / a,ACME,sell,-4,1 | | 1 -4 4
             fill_id,symbol,Rating,qty,price / a,ACME,sell,4,1 | --ignore-column rating | 1 4 -4
             fill_id,symbol,Venue,qty,price / a,ACME,S,1,1 / b,ACME,N,1,1 / c,ACME,Q,1,1 | | 1 3 -3
@@ -131,6 +140,14 @@ class BrokerFileTest {
             fill_id,symbol,qty,price / a,ACME,$400,1 | | not an amount of money
             fill_id,symbol,qty,price,multiplier / a,ACME,4,1,100 | | the multiplier of ACME is 1
             fill_id,symbol,qty,price,Strike / a,ACME,4,1,150 | | underlying
+            fill_id,symbol,qty,price,Put/Call,Strike / a,7203,-4,1,Call,3000 | | underlying
+            fill_id,symbol,qty,price,Security Type,Expiry / a,ACME,-4,1,FUT,2027-03-19 | | underlying
+            fill_id,symbol,qty,price,AssetClass / a,ACME,-4,1,OPT | | underlying
+            fill_id,symbol,qty,price,Symbol Suffix / a,ACME,-4,1,PRL | | another security than ACME
+            fill_id,symbol,qty,price,SymbolSfx / a,ACME,-4,1,E | | another security than ACME
+            fill_id,instrument_id,symbol,qty,price / a,47,TpC,-4,1 | | which is instrument 46
+            fill_id,symbol,qty,price,Fee / a,ACME,-4,1,0.3 / b,ACME,40,0.3 / c,ACME,4,1,0.3 | | '0.3' may belong to 'Fee'
+            fill_id,symbol,qty,price,Fee,Venue / a,ACME,40,0.3,XNYS / b,ACME,-4,1,0.3,XNYS | | '0.3' may belong to 'Fee'
             fill_id,symbol,qty,price,Status / a,ACME,4,1,Cancelled | | --column action='Status'
             fill_id,symbol,qty,price,Filled Qty / a,ACME,4,1,3 | | contradicts qty 4
             fill_id,symbol,qty,price,note / a,ACME,1,500,49.25, | | '1,500' may be one number
@@ -199,6 +216,13 @@ class BrokerFileTest {
             """)
     void refusesWhatItCouldMisread(String lines, String options, String expectedMessage) {
         assertThat(loadFills(lines, options).assertExitStatus(2).err()).contains(expectedMessage);
+        assertThat(readRows()).isEmpty();
+    }
+
+    @Test
+    void rejectsAnUndefinedSymbolWhoseLetterCaseNamesAnotherSecurity() {
+        var result = loadFills("fill_id,symbol,qty,price / a,BCpC,-4,1", null).assertExitStatus(1);
+        assertThat(result.out() + result.err()).contains("unknown_instrument");
         assertThat(readRows()).isEmpty();
     }
 

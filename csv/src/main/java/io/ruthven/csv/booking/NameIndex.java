@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Maps names to numbers. A name matches exactly or, failing that, without regard to letter case. */
@@ -15,6 +16,7 @@ public final class NameIndex {
     private record Entry(String name, int number) {}
 
     private final String kind;
+    private final BiPredicate<String, String> isSameName;
     private final Map<String, List<Entry>> entriesByLowerCaseName = new HashMap<>();
 
     /** The names that are unique in any letter case, which need no conversion. Null until the first lookup. */
@@ -22,7 +24,13 @@ public final class NameIndex {
 
     /** {@code kind} says what the numbers identify, such as "instrument". */
     public NameIndex(String kind) {
+        this(kind, (first, second) -> true);
+    }
+
+    /** {@code isSameName} tests two names that differ at most in letter case. */
+    public NameIndex(String kind, BiPredicate<String, String> isSameName) {
         this.kind = kind;
+        this.isSameName = isSameName;
     }
 
     public void addName(String name, int number) {
@@ -41,6 +49,7 @@ public final class NameIndex {
         List<Entry> candidates = entriesByLowerCaseName.getOrDefault(name.toLowerCase(Locale.ROOT), List.of());
         if (candidates.size() <= 1) {
             return candidates.isEmpty()
+                            || !isSameName.test(name, candidates.get(0).name())
                     ? OptionalInt.empty()
                     : OptionalInt.of(candidates.get(0).number());
         }

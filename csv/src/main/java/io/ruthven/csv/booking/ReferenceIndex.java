@@ -5,6 +5,7 @@ import io.ruthven.csv.InputField;
 import io.ruthven.csv.KeyKind;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.Symbols;
 import io.ruthven.protocol.wire.ReferenceFilter;
 import java.util.Arrays;
 import java.util.Collection;
@@ -40,7 +41,11 @@ public final class ReferenceIndex {
     /** A symbol such as 5E2. Spreadsheets write an exponent with its sign. */
     private static final Pattern UNSIGNED_EXPONENT = Pattern.compile("\\d+[Ee]\\d+");
 
-    private record Entry(int id, String name, @Nullable Instrument instrument) {}
+    private record Entry(int id, String name, @Nullable Instrument instrument) {
+        boolean hasName(String other) {
+            return instrument == null ? name.equalsIgnoreCase(other) : Symbols.isSameSymbol(name, other);
+        }
+    }
 
     /** Parallel arrays in the order of the IDs, so that a row's lookups touch few cache lines. */
     private static final class Entries {
@@ -54,7 +59,7 @@ public final class ReferenceIndex {
             values = entries.sorted(Comparator.comparingInt(Entry::id)).toArray(Entry[]::new);
             ids = new int[values.length];
             currencies = new String[values.length];
-            names = new NameIndex(kind);
+            names = kind.equals("instrument") ? new NameIndex(kind, Symbols::isSameSymbol) : new NameIndex(kind);
             for (int index = 0; index < values.length; index++) {
                 Instrument instrument = values[index].instrument();
                 ids[index] = values[index].id();
@@ -288,7 +293,7 @@ public final class ReferenceIndex {
                 continue;
             }
             String name = synonym.getText();
-            if (entry != null && entry.name().equalsIgnoreCase(name)) {
+            if (entry != null && entry.hasName(name)) {
                 confirmedId = entry.id();
             } else if (findIdByName(name) != UNKNOWN) {
                 throw field.createError(

@@ -3,11 +3,32 @@ package io.ruthven.csv.booking;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ruthven.protocol.command.Symbols;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class NameIndexTest {
+    @ParameterizedTest
+    @CsvSource({
+        "AAPL,aapl,true",
+        "AAPL,Aapl,true",
+        "IBM US Equity,IBM US EQUITY,true",
+        "BCpC,BCpC,true",
+        "BCpC,bcpc,true",
+        "BCPC,BCpC,false",
+        "BCpC,BCPC,false",
+        "TYP,TYp,false",
+        "FR,Fr,false"
+    })
+    void ignoresOnlyInsignificantLetterCaseOfASymbol(String defined, String requested, boolean isFound) {
+        NameIndex index = new NameIndex("instrument", Symbols::isSameSymbol);
+        index.addName(defined, 1);
+
+        assertThat(index.findNumber(requested).isPresent()).isEqualTo(isFound);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 5, 5000})
     void findsExactlyTheAddedNames(int nameCount) {

@@ -5,6 +5,7 @@ import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
 import io.ruthven.csv.CsvOptions;
 import io.ruthven.csv.booking.NameIndex;
+import io.ruthven.protocol.command.Symbols;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.Arrays;
@@ -28,7 +29,7 @@ final class DateTable {
 
     private final Path file;
     private final List<String> columnNames;
-    private final NameIndex columnNumbers = new NameIndex("column");
+    private final NameIndex columnNumbers = new NameIndex("column", Symbols::isSameSymbol);
     private final NavigableSet<LocalDate> retainedDates = new TreeSet<>();
     private final Map<LocalDate, Row> rows = new HashMap<>();
 
