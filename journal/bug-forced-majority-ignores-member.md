@@ -24,7 +24,7 @@ from the start of each pre-vote, and the rule holds until a later term commits. 
 **A regression of that.** Another model tester ran `force-quorum` beside a live leader. Its followers were forced in the new term, waited for a later one, and ignored every transfer.
 A commit in the same term now also ends the rule, and a transfer needs only a committed entry of that term (`RecoveryTest.followersThatAreForcedAfterTheirLeaderReplaceItPromptly`).
 
-**Cost.** A member that stops just after the command delays the election by a second. One with the longest log that responds but cannot win, for example
+**Cost.** A member that stops just after the command delays the election by a second. One with the longest [durable](bug-stalled-disk-blocks-forced-election.md) log that responds but cannot win, for example
 with a hung disk, delays it until it is stopped.
 
 ## What remains, after a second attempt
@@ -42,3 +42,6 @@ with a forced quorum that waits as long, would cover an original that is stopped
 processes resumes. Further identifiers, such as a disk's serial number, only move the meaning of "exact".
 
 Both lie outside the failure model of the guarantees: an old disk in a forced quorum, and two machines with one replica ID.
+
+A second model fixer reread both arguments and tried two more rules on paper. Probing the original's address fails because the clone has that address. Binding the disk to the boot ID
+refuses every rebooted voter, and the remaining remedy, an empty replacement for the third voter, forms the same second cluster beside the running original.

@@ -369,7 +369,10 @@ public final class RaftNode implements ReplicatedLog {
         if (envelope.term() < getTerm()) {
             refuseStaleRequest(slot, message);
         } else if (message instanceof VoteRequest request) {
-            context.send(slot, new VoteResponse(request.preVote(), decideVote(slot, envelope, request)));
+            boolean isGranted = decideVote(slot, envelope, request);
+            if (isGranted || !omitsRefusal(request)) {
+                context.send(slot, new VoteResponse(request.preVote(), isGranted));
+            }
         } else if (message instanceof ReadIndexResponse response) {
             readIndexRequests.onResponse(response);
         } else {
@@ -386,10 +389,26 @@ public final class RaftNode implements ReplicatedLog {
         }
     }
 
+    /**
+     * A refused pre-vote makes {@link ForcedMembers} wait for this voter, which cannot campaign while its disk is stalled.
+     * Only a durable entry justifies that wait.
+     */
+    private boolean omitsRefusal(VoteRequest request) {
+        return request.preVote()
+                && context.isDiskStalled()
+                && compareLogs(request, Math.max(context.log.getBaseIndex(), context.log.getDurableIndex())) >= 0;
+    }
+
+    /** Compares the log of the sender of {@code request} with this voter's entries through {@code lastIndex}. */
+    private int compareLogs(VoteRequest request, long lastIndex) {
+        long lastTerm = context.log.getTermAt(lastIndex);
+        return request.lastTerm() == lastTerm
+                ? Long.compare(request.lastIndex(), lastIndex)
+                : Long.compare(request.lastTerm(), lastTerm);
+    }
+
     private boolean decideVote(int slot, Envelope envelope, VoteRequest request) {
-        int logComparison = request.lastTerm() == context.getLastTerm()
-                ? Long.compare(request.lastIndex(), context.log.getLastIndex())
-                : Long.compare(request.lastTerm(), context.getLastTerm());
+        int logComparison = compareLogs(request, context.log.getLastIndex());
         if (request.preVote()) {
             return context.getRole().onPreVoteRequest(slot, logComparison);
         }

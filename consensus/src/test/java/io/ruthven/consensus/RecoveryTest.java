@@ -241,6 +241,23 @@ class RecoveryTest extends ThreeVoterFixture {
     }
 
     @Test
+    void forcedQuorumDoesNotWaitForAnEntryThatAStalledDiskHasNotStored() {
+        a.node.forceQuorum(getIncarnations(a, b, c));
+        cluster.runForMillis(100);
+        b.node.forceQuorum(getIncarnations(a, b, c));
+        c.node.forceQuorum(getIncarnations(a, b, c));
+        cluster.dropFilter = packet -> true;
+        a.diskBlocked = true;
+        a.node.propose(new byte[8]);
+        cluster.runForMillis(5000);
+
+        cluster.healNetwork();
+
+        cluster.runUntil(() -> b.node.isLeader() || c.node.isLeader());
+        assertThat(cluster.commitEntries(1)).isEqualTo(cluster.invariants.getCommitIndex());
+    }
+
+    @Test
     void forcedQuorumNeedsTheCurrentIncarnationsOfAnUndamagedMajority() {
         TestVoter empty = cluster.restartVoter(b, new Image());
         List<Incarnation> outdated = getIncarnations(a, c);
