@@ -20,3 +20,6 @@ cancelled or its source has a later date. `bug-dates-of-earlier-versions.md` cov
 **The remaining scans caused elections.** A model tester sent 20,000 irregular amendments of such chains directly after an upgrade, and saw 5.
 `ChainPreloader` now scans on the history's read threads before the batch applies, which changes no result. It scans each revision, also one for which
 apply needs only a lookup. Test: `ChainPreloadTest.amendmentOfAFillThatVersion2CancelledScansOnlyInThePreload`.
+
+I could not reproduce the elections: three replicas took 200,000 backdated corrections of fills that 0.2.0 had cancelled without one, both before and after
+the change. That load took 12.5 s before and 17.3 s after, in one run each on a busy machine.

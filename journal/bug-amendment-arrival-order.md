@@ -18,3 +18,7 @@ pending. Keeping totals always would cost a blocking row read per amendment. Tes
 **A lead that does no harm.** An open date's amendment that changed no row does not prevent a retirement. By reading, such an
 amendment has lost for good, so nothing refers to its instrument again.
 `TradeDateRulesTest.retiringTheInstrumentOfALosingCorrectionChangesNoPosition` confirms it.
+
+**Not fixed.** A chain's record lists at most 8 members with a waiting cancel (`StateKnownIssuesTest.ninthWaitingCancelOfAChainIsTriedAgain`). Finding the
+others among the stored corrections was designed and not built: each amendment of such a chain would read all of its revisions on the sequencer, which
+trades a cancel that `pending list` shows for a pause without a bound.

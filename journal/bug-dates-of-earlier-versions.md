@@ -44,3 +44,5 @@ The errors of a chain sum to zero, so live rows and the dates from its last amen
 
 **An action that changed a later-dated booking** under its own date, in any order of amendments (`upgradeRepairsAnActionThatChangedALaterDatedBooking`).
 Reversing the action and booking it again repairs an open date (`bookingAnActionAgainRepairsItsDate`).
+An automatic repair was designed and not built. The reversal of an expiry reads only that expiry's position, so it would miss the moved changes, and
+each action would need its own scan at the activation, which is thousands on an expiration day.

@@ -28,4 +28,4 @@ that many. No result changes. Test: `PendingAmendmentEntryTest`.
 **Cost.** One filter probe per fill, only while over 1,000 amendments are pending.
 
 **Not fixed.** A group, or a batch of 128 fills, is not divided, and amendments that are still in flight are not counted. `StateKnownIssuesTest` shows the group.
-
+A group applies at one position, so the only small fix is to reject it. That was dropped, because valid fills would then depend on arrival order.
