@@ -9,3 +9,6 @@ No online backup wrote the file, so a job that ran only backups never noticed a 
 Test: `LearnerCommandTest.backupFromALearnerChecksAndAdvancesTheHistoryFile`.
 
 **Cost.** After a restore, a backup with `--history-file` fails until that file is deleted, as other commands do.
+
+**A gap in the fix.** A model tester of the fixes showed that an offline backup of a stale disk accepted the option and checked nothing. That combination is now a usage error
+(`LearnerCommandTest.secondSiteTakesOverFromALearnersDisk`).

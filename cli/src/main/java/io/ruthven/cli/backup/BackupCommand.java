@@ -198,6 +198,10 @@ public final class BackupCommand extends BaseCommand {
         if (previousDirectory != null) {
             throw new UsageException("--previous cannot be combined with --data-directory");
         }
+        if (clientOptions.hasHistoryFile()) {
+            throw new UsageException("--history-file is checked only by a running cluster; with --data-directory,"
+                    + " omit --history-file and check the position that the backup prints");
+        }
         if (!Files.isDirectory(disk.resolve("log"))) {
             throw new UsageException("--data-directory " + disk + " is not a replica's: it has no directory log");
         }

@@ -41,6 +41,10 @@ public final class ClientOptions {
         return configFile != null && !configFile.toString().isEmpty();
     }
 
+    public boolean hasHistoryFile() {
+        return historyFile != null;
+    }
+
     public Path getConfigFile() {
         if (configFile == null || !hasConfigFile()) {
             throw new UsageException("no cluster configuration: pass --config FILE or set RUTHVEN_CONFIG");

@@ -102,6 +102,13 @@ class LearnerCommandTest {
             learner.stop();
             fixture.loadCsv("fills", HEADER + LOST_FILL).assertExitStatus(0);
             fixture.getCluster().kill();
+            assertRefused(
+                    fixture,
+                    "omit --history-file",
+                    "backup",
+                    "--data-directory=" + learner.getDataDirectory(),
+                    "--output-directory=" + backup,
+                    "--history-file=" + directory.resolve("history"));
             CommandResult.runCommand(
                             "backup", "--data-directory", learner.getDataDirectory(), "--output-directory", backup)
                     .assertExitStatus(0);
