@@ -19,3 +19,7 @@ These attempts were run with DuckDB 1.5.1 on files from pyarrow 25:
 
 The earlier file decides the type, so a later one can only make the query fail, and both ways to do that break queries that are exact
 today. `ExportTest.quantityOfANewFinerInstrumentKeepsItsDigitsInAQueryWithAnEarlierExport` stays an expected failure.
+
+**No fixed type exists either.** A quantity has up to 19 integer digits in one instrument and 18 decimals in another, and a profit has the decimals of its quantity, mark and multiplier together.
+That exceeds DuckDB's 38 digits, so some export must change a type, whichever is chosen. Refusing that export would remove an exact file that the released documents promise,
+to prevent a rounding in another program's query. Text for every number is exact, but breaks all arithmetic on the documented types.

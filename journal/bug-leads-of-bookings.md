@@ -14,3 +14,6 @@ Model testers listed these as suspected wrong figures, without showing them.
 
 The other leads under load end in an error, a refusal or a null, and none suggests a wrong figure.
 The null, `profit_since_eod` after a reversal, is fixed: `bug-routine-events-stop-risk-reports.md`. The risk desk's leads are in `bug-prices-newer-than-cut.md`.
+
+A later check by another model compared the three testers' lists with the journal, and found no lead left. It ran the five cases in `suspected/` that these leads became, and the groups
+`risk-desk` and `valuation`, on real processes: all 43 passed.

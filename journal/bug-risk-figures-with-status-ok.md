@@ -15,7 +15,7 @@
 | A history adjusted for one of two splits | `split_adjusted` covered both | With several splits, `no` skips a large one that the prices lack | `PriceHistoryTest.historyMayBeAdjustedForOnlyOneOfTwoSplits` |
 
 **No wrong figure.** A holding with weekend prices makes the other holdings' rows empty on those days. By the code, each
-is then a missing price, so the report is `incomplete`. This was not run.
+is then a missing price, so the report is `incomplete`. `PriceHistoryTest.weekendPricesOfOneHoldingGiveTheOthersNoWrongFigure` later confirmed it.
 
 **Rejected.** Leaving later splits out of the view's list: a restatement's prices would show them as returns. Converting
 any proxy whose jump matches a retired instrument's split: among thousands of vendor columns, some have their worst day on

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Saves the splits that precede a cut beside its file, so that an offline risk report can convert price histories. */
 public final class SplitSidecar {
@@ -70,10 +71,14 @@ public final class SplitSidecar {
         }
     }
 
-    /** Returns those of {@code splits} that were booked after {@code cut}. */
-    public static List<SplitHistory.Entry> selectLaterSplits(List<BookedAction<Split>> splits, Cut cut) {
-        return splits.stream()
-                .filter(booked -> booked.position() > cut.getPosition())
+    /** Returns the splits after {@code position} that are not reversed, including those of retired instruments. */
+    public static List<SplitHistory.Entry> fetchLaterSplits(RuthvenClient client, long position) {
+        return Stream.concat(
+                        client.listSplits().join().value().stream(),
+                        client.listRemovedSplits().join().value().stream()
+                                .filter(booked ->
+                                        RetiredSplit.findSymbol(booked.action()).isPresent()))
+                .filter(booked -> booked.position() > position)
                 .map(SplitSidecar::toEntry)
                 .toList();
     }

@@ -29,7 +29,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -43,6 +44,9 @@ import picocli.CommandLine.Option;
 final class VarCommand extends BaseCommand {
     /** Short, because a report does not need the cluster. */
     private static final Duration LATER_SPLITS_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final String LATER_SPLITS_WARNING =
+            "ruthven: cannot check the prices against the splits that were booked after the cut: ";
 
     @Option(names = "--cut", required = true, paramLabel = "FILE", description = "The cut.")
     private Path cutFile;
@@ -160,24 +164,36 @@ final class VarCommand extends BaseCommand {
             ClusterConfig config = clientOptions.loadConfig();
             try (RuthvenClient client = RuthvenClient.connect(
                     config, clientOptions.createSettings(config).withTimeout(LATER_SPLITS_TIMEOUT))) {
-                return isCutOfCluster(cut, client)
-                        ? splits.withBookedAfterCut(SplitSidecar.selectLaterSplits(
-                                client.listSplits().join().value(), cut))
-                        : splits;
+                OptionalLong commonPosition = findCommonPosition(cut, client);
+                if (commonPosition.isPresent()) {
+                    return splits.withBookedAfterCut(SplitSidecar.fetchLaterSplits(client, commonPosition.getAsLong()));
+                }
+                printMessage(LATER_SPLITS_WARNING + cutFile + " is not a cut of the configured cluster");
             }
         } catch (RuntimeException e) {
-            printMessage("ruthven: cannot check the prices against the splits that were booked after the cut: "
-                    + ErrorReporter.describeFailure(e));
-            return splits;
+            printMessage(LATER_SPLITS_WARNING + ErrorReporter.describeFailure(e));
         }
+        return splits;
     }
 
     private static boolean isCutOfCluster(Cut cut, RuthvenClient client) {
+        return findCommonPosition(cut, client).equals(OptionalLong.of(cut.getPosition()));
+    }
+
+    /**
+     * Returns the highest position up to which the cluster is known to have the history of {@code cut}. A restored cluster has a
+     * new ID, and the cuts of its backup keep the old one.
+     */
+    private static OptionalLong findCommonPosition(Cut cut, RuthvenClient client) {
         // The client learns the cluster's ID from its first response.
         client.getSummary().join();
-        return Objects.requireNonNull(client.getHistoryToken())
-                .clusterId()
-                .equals(cut.getHeader().clusterId());
+        UUID clusterId = cut.getHeader().clusterId();
+        return clusterId.equals(client.getClusterId())
+                ? OptionalLong.of(cut.getPosition())
+                : client.listCuts().join().value().stream()
+                        .filter(retained -> retained.clusterId().equals(clusterId))
+                        .mapToLong(retained -> Math.min(retained.position(), cut.getPosition()))
+                        .max();
     }
 
     private EndOfDayBaseline readBaseline(Cut cut, RiskReport report) throws IOException {

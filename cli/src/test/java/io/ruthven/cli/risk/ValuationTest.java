@@ -22,6 +22,7 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -252,23 +253,60 @@ class ValuationTest {
 
     @Test
     void splitsFileHidesNoSplitThatIsBookedAfterTheCut() throws IOException {
-        loadCsv("marks", "instrument_id,mark\n1,110\n", "--marks-version=close");
-        Files.writeString(
-                directory.resolve("prices.csv"), "date,ACME\n2026-02-26,110\n2026-02-27,100\n2026-03-02,100\n");
-        String model =
-                "--model=" + cluster.writeCsv("model", "symbol,price_change,split_adjusted\nACME,absolute,yes\n");
+        String model = createCutBeforeAdjustedPrices();
         String earlierSplits = "--splits=" + cluster.writeCsv("earlier", SPLITS_HEADER + "\n");
         String allSplits =
                 "--splits=" + cluster.writeCsv("all", SPLITS_HEADER + ",cut_status\n2026-03-03,1,11,10,later\n");
-        cluster.runJson("cut", "create", "--output", directory.resolve("book.cut"));
         loadCsv("instruments", "instrument_id,symbol,multiplier\n2,OIL,1\n");
-        loadCsv("splits", SPLITS_HEADER + ",booking_id,reason\n2026-03-03,2,11,10,S2,dividend\n");
+        loadStockDividend(2);
         assertThat(runReport(model, earlierSplits).get("status").asString()).isEqualTo("ok");
 
-        loadCsv("splits", SPLITS_HEADER + ",booking_id,reason\n2026-03-03,1,11,10,S1,dividend\n");
+        loadStockDividend(1);
 
         assertThat(runReport(model, earlierSplits).toString()).contains("\"incomplete\"", "cut_status");
         assertThat(runReport(model, allSplits).at("/firm/var").doubleValue()).isCloseTo(1100, within(1e-9));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoredClusterListsTheSplitsAfterAnEarlierCut(boolean isCutAfterBackup) throws IOException {
+        String model = createCutBeforeAdjustedPrices();
+        cluster.runJson("backup", "--output-directory", directory.resolve("backup"));
+        if (isCutAfterBackup) {
+            IntStream.range(0, 10).forEach(index -> loadFill("2026-03-02", "lost-" + index));
+            cluster.runJson("cut", "create", "--output", directory.resolve("book.cut"));
+        }
+        cluster.restoreBackup(directory.resolve("backup"));
+        assertThat(runReport(model).get("status").asString()).isEqualTo("ok");
+
+        loadStockDividend(1);
+
+        assertThat(runReport(model).toString()).contains("\"incomplete\"", "cut_status");
+    }
+
+    @Test
+    void restoredClusterSuppliesTheOpeningsOfACutOnlyIfItHasThatHistory() throws IOException {
+        endFirstDate();
+        cluster.runJson("backup", "--output-directory", directory.resolve("before"));
+        loadOpening();
+        String option = "--eod=" + directory.resolve("eod");
+        assertThat(getFirmFigure("profit_since_eod", option)).isEqualTo("0");
+        cluster.runJson("backup", "--output-directory", directory.resolve("after"));
+
+        cluster.restoreBackup(directory.resolve("after"));
+        assertThat(runReport(option).at("/firm/profit_since_eod").asString()).isEqualTo("0");
+        cluster.restoreBackup(directory.resolve("before"));
+        assertThat(runReport(option).toString()).contains("not a cut of the configured cluster");
+    }
+
+    @Test
+    void retirementHidesNoSplitThatIsBookedAfterTheCut() throws IOException {
+        String model = createCutBeforeAdjustedPrices();
+        loadStockDividend(1);
+        loadCsv("expiries", "trade_date,booking_id,instrument_id,settlement_price,reason\n2026-03-04,E,1,100,merger\n");
+        runEndOfDay("2026-03-05", "--confirm").assertExitStatus(0);
+
+        assertThat(runReport(model).toString()).contains("\"incomplete\"", "cut_status");
     }
 
     @Test
@@ -541,6 +579,23 @@ class ValuationTest {
         return runReport("--eod=" + directory.resolve("eod"))
                 .at("/firm/profit_since_eod")
                 .asString();
+    }
+
+    /** Writes prices that are adjusted for {@link #loadStockDividend}, and returns the option for absolute price changes. */
+    private String createCutBeforeAdjustedPrices() throws IOException {
+        loadCsv("marks", "instrument_id,mark\n1,110\n", "--marks-version=close");
+        cluster.runJson("cut", "create", "--output", directory.resolve("book.cut"));
+        Files.writeString(
+                directory.resolve("prices.csv"), "date,ACME\n2026-02-26,110\n2026-02-27,100\n2026-03-02,100\n");
+        return "--model=" + cluster.writeCsv("model", "symbol,price_change,split_adjusted\nACME,absolute,yes\n");
+    }
+
+    private void loadStockDividend(int instrumentId) {
+        loadCsv(
+                "splits",
+                SPLITS_HEADER
+                        + ",booking_id,reason\n2026-03-03,%d,11,10,S%d,dividend\n"
+                                .formatted(instrumentId, instrumentId));
     }
 
     private void endFirstDate() {

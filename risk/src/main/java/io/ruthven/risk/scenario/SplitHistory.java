@@ -88,14 +88,15 @@ public record SplitHistory(
         return new SplitHistory(isKnown, entries, unlistedIds, retiredSymbols, true, bookedAfterCut);
     }
 
-    /** Leaves out those of {@code splits} whose instrument and ex-date a list that covers the later prices has. */
+    /** Leaves out those of {@code splits} whose instrument, ex-date and ratio are in {@link #entries}. */
     public SplitHistory withBookedAfterCut(@Nullable List<Entry> splits) {
-        Map<Integer, List<Entry>> listed = coversLaterPrices ? groupByInstrumentId() : Map.of();
+        Map<Integer, List<Entry>> listed = groupByInstrumentId();
         List<Entry> unlisted = splits == null
                 ? null
                 : splits.stream()
                         .filter(split -> listed.getOrDefault(split.instrumentId, List.of()).stream()
-                                .noneMatch(entry -> entry.exDate.equals(split.exDate)))
+                                .noneMatch(entry ->
+                                        entry.exDate.equals(split.exDate) && entry.getRatio() == split.getRatio()))
                         .toList();
         return new SplitHistory(isKnown, entries, unlistedIds, retiredSymbols, coversLaterPrices, unlisted);
     }
