@@ -162,7 +162,7 @@ final class VarCommand extends BaseCommand {
         }
         try {
             ClusterConfig config = clientOptions.loadConfig();
-            try (RuthvenClient client = RuthvenClient.connect(
+            try (RuthvenClient client = clientOptions.openClient(
                     config, clientOptions.createSettings(config).withTimeout(LATER_SPLITS_TIMEOUT))) {
                 OptionalLong commonPosition = findCommonPosition(cut, client);
                 if (commonPosition.isPresent()) {
