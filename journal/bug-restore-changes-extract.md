@@ -11,7 +11,14 @@
 **Wrong guess.** The earlier guard assumed that a resend can only lack bookings. Here it had one more.
 
 **Rejected.** A fixed order of sources: gateways first breaks the cancel, and the back office first lets an expiry precede its fills.
-The original order is lost with the log, so a date without an extract has no check. Comparing before the pin needs a second cut, which
-`memory_full` can refuse; so a refused run leaves a pin, and the restatement supersedes it.
+The original order is lost with the log, so a date without an extract has no check.
 
-**Cost.** After a restore, late fills also need `--restate`, and the later-dated history is read twice.
+**Faults of the first version**, found by a model tester of the fix:
+
+| Fault | Fix | Test |
+| --- | --- | --- |
+| It compared after the pin, which I had judged harmless. The next `eod` took that pin for a completed run, and closed the incomplete date | An ordinary cut is compared first | `refusedRunLetsNoLaterOneCloseItsDate` |
+| It compared only rows, so marks that were loaded again without `--as-of` doubled | Marks, rates and definitions are compared too | `otherMarksUnderTheSameNameReplaceNoExtract` |
+| A restated extract follows the retirements, so it differed from a complete resend | Cash differences that cancel out with the cash instrument's are omitted | `retirementBeforeARestatementIsNoDifference` |
+
+**Cost.** After a restore, late fills and later changes of definitions also need `--restate`. `eod` takes one more cut, and reads the later-dated history three times.

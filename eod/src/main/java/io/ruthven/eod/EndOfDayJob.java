@@ -29,10 +29,8 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
-import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.random.RandomGenerator;
 
 /**
  * Pins the cut of a trade date, writes its extract, archives and closes the earlier dates, and retires expired
@@ -57,7 +55,9 @@ public final class EndOfDayJob {
             DateCloser closer = new DateCloser(context, lock.getDirectory(), guard);
             extract.checkCluster(context, request);
             boolean isIdle = guard.waitUntilIdle().isPresent();
-            CutInfo pinnedCut = pinCut(guard, selectMarksVersion(extract));
+            String marksVersion = selectMarksVersion(extract);
+            extract.findRestoreCheck().ifPresent(check -> check.checkBeforePin(marksVersion));
+            CutInfo pinnedCut = pinCut(guard, marksVersion);
             EndOfDay endOfDay = getEndOfDay(pinnedCut);
             Manifest manifest;
             try (Cut cut = extract.findIntactCut(pinnedCut).orElseGet(() -> downloadCut(pinnedCut))) {
@@ -105,10 +105,9 @@ public final class EndOfDayJob {
     }
 
     private Result submitPin(String marksVersion, boolean confirmed) {
-        RandomGenerator random = context.client().getPlatform().getRandom();
         return context.submitCommand(new PinEndOfDay(
                 tradeDate,
-                "eod-" + new UUID(random.nextLong(), random.nextLong()),
+                context.createRequestId(),
                 marksVersion,
                 CreateCut.FORMAT_VERSION,
                 request.hasOption(Option.RESTATE),
@@ -124,7 +123,7 @@ public final class EndOfDayJob {
         if (result.reason() == Reason.UNKNOWN_MARKS_VERSION && !marksVersion.equals(request.marksVersion())) {
             throw new EndOfDayException(
                     "the earlier extract of " + tradeDate + " has the marks version '" + marksVersion
-                            + "', which this cluster lacks; load it, or name the closing marks with --marks-version");
+                            + "', which this cluster lacks; load it with its --as-of, or name the closing marks with --marks-version");
         }
         requireSuccess(result, "pin the cut of " + tradeDate);
         CutInfo pinnedCut = context.findCut(result.position())

@@ -126,6 +126,11 @@ public final class Extract {
         }
     }
 
+    /** Empty unless {@link #checkCluster} has found another cluster's extract. */
+    Optional<RestoreCheck> findRestoreCheck() {
+        return Optional.ofNullable(restoreCheck);
+    }
+
     /** Returns the marks version, which may be empty, of another cluster's extract. Requires {@link #checkCluster}. */
     Optional<String> findForeignMarksVersion() {
         return Optional.ofNullable(restoreCheck != null ? existing : null).map(Manifest::getMarksVersion);

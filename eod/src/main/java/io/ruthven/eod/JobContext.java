@@ -17,6 +17,7 @@ import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.RequestFailedException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -27,6 +28,7 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 
 /**
  * What blocking code needs to work with a cluster.
@@ -101,6 +103,11 @@ public record JobContext(
                 .filter(availability ->
                         availability == Availability.MEMORY_FULL || availability == Availability.DISK_FULL)
                 .isPresent();
+    }
+
+    String createRequestId() {
+        RandomGenerator random = client.getPlatform().getRandom();
+        return "eod-" + new UUID(random.nextLong(), random.nextLong());
     }
 
     Result submitCommand(Command command) {

@@ -2,27 +2,30 @@ package io.ruthven.eod;
 
 import io.ruthven.eod.EndOfDayRequest.Option;
 import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.EndOfDay;
 import io.ruthven.protocol.command.LedgerSummary;
+import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutFile;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
-import io.ruthven.risk.compare.CutDiff;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Compares a restored cluster with the extract {@code existing} in {@code directory}, which precedes the restore. */
 record RestoreCheck(JobContext context, EndOfDayRequest request, Path directory, Manifest existing) {
     private static final int ALL_SOURCES = -1;
-    private static final int MAX_LISTED_ROW_COUNT = 10;
+    private static final int MAX_LISTED_COUNT = 10;
 
     private record CountKey(LocalDate tradeDate, int source) {
         long countBookings(List<SourceStatistics> sources) {
@@ -56,25 +59,49 @@ record RestoreCheck(JobContext context, EndOfDayRequest request, Path directory,
 
     /** Refuses to replace the extract by a {@code cut} with other figures, except in a restatement. */
     void checkReplacement(Cut cut, EndOfDay endOfDay) {
-        boolean isRestatement = request.hasOption(Option.RESTATE);
         boolean isCutOfBackup =
                 !cut.getHeader().clusterId().equals(context.client().getClusterId());
-        if (!isRestatement && isCutOfBackup && endOfDay.revision() < existing.getRevision()) {
+        if (!request.hasOption(Option.RESTATE) && isCutOfBackup && endOfDay.revision() < existing.getRevision()) {
             throw new EndOfDayException(describeExtract() + " in revision " + existing.getRevision()
                     + ", but the backup has revision " + endOfDay.revision()
                     + "; resend its bookings and marks, and pass --restate");
         }
-        List<String> rows = listDifferingRows(cut);
-        if (rows.isEmpty()) {
+        checkFigures(cut);
+    }
+
+    /** Compares an ordinary cut, because the next end of day would take the pin of a refused run for a completed one. */
+    void checkBeforePin(String marksVersion) {
+        LedgerSummary summary = context.readSummary();
+        if (request.hasOption(Option.RESTATE)
+                || request.tradeDate().isBefore(summary.firstOpenDate())
+                || summary.endOfDayCuts().stream()
+                        .anyMatch(cut -> Objects.requireNonNull(cut.endOfDay())
+                                .tradeDate()
+                                .equals(request.tradeDate()))) {
+            return;
+        }
+        Result result =
+                context.submitCommand(new CreateCut(context.createRequestId(), marksVersion, CreateCut.FORMAT_VERSION));
+        // The pin fails for the same reason, and explains it.
+        if (result.isSuccess()) {
+            try (Cut cut = context.downloadCut(result.position())) {
+                checkFigures(cut);
+            }
+        }
+    }
+
+    private void checkFigures(Cut cut) {
+        List<String> differences = listDifferences(cut);
+        if (differences.isEmpty()) {
             return;
         }
         String difference = describeExtract() + ", whose positions by trade date differ: "
-                + rows.stream().limit(MAX_LISTED_ROW_COUNT).collect(Collectors.joining("; "))
-                + (rows.size() > MAX_LISTED_ROW_COUNT ? "; and further rows" : "");
-        if (!isRestatement) {
+                + differences.stream().limit(MAX_LISTED_COUNT).collect(Collectors.joining("; "))
+                + (differences.size() > MAX_LISTED_COUNT ? "; and more" : "");
+        if (!request.hasOption(Option.RESTATE)) {
             throw new EndOfDayException(
                     difference
-                            + ". Unless late bookings explain that, the resend had other results; book adjustments. Then pass --restate");
+                            + ". Unless late bookings explain that, complete the resend, load the marks with their --as-of, or book adjustments. Then pass --restate");
         }
         context.onWarning().accept(difference);
     }
@@ -99,20 +126,22 @@ record RestoreCheck(JobContext context, EndOfDayRequest request, Path directory,
         return counts;
     }
 
-    /** A missing row equals one without quantity and cash. */
-    private List<String> listDifferingRows(Cut cut) {
+    private List<String> listDifferences(Cut cut) {
         if (existing.getChecksum().equals(cut.getChecksum()) || !Extract.existsIn(directory)) {
             return List.of();
         }
         String cause;
         try (Cut earlierView = Extract.readTradeDateView(directory)) {
-            return new CutDiff(earlierView, TradeDateView.computeView(cut, request.tradeDate(), context))
-                    .streamChanges()
-                    .filter(change -> !formatAmounts(change.from()).equals(formatAmounts(change.to())))
-                    .limit(MAX_LISTED_ROW_COUNT + 1)
-                    .map(change -> "account " + change.accountId() + " in "
-                            + change.instrument().symbol() + " had " + formatAmounts(change.from()) + ", and has "
-                            + formatAmounts(change.to()))
+            ViewComparison comparison =
+                    new ViewComparison(earlierView, TradeDateView.computeView(cut, request.tradeDate(), context));
+            boolean hasOtherMarks =
+                    !request.marksVersion().isEmpty() && !request.marksVersion().equals(existing.getMarksVersion());
+            return Stream.of(
+                            comparison.describeRows(),
+                            comparison.describeDefinitions(),
+                            hasOtherMarks ? Stream.<String>empty() : comparison.describeMarks())
+                    .flatMap(differences -> differences)
+                    .limit(MAX_LISTED_COUNT + 1)
                     .toList();
         } catch (IOException | MalformedDataException e) {
             cause = e.getMessage();
@@ -122,11 +151,6 @@ record RestoreCheck(JobContext context, EndOfDayRequest request, Path directory,
         }
         context.onWarning().accept("cannot compare the positions with those of the other cluster's extract: " + cause);
         return List.of();
-    }
-
-    private static String formatAmounts(CutDiff.Amounts amounts) {
-        return "quantity " + amounts.quantity().stripTrailingZeros().toPlainString() + " with cash "
-                + amounts.cash().stripTrailingZeros().toPlainString();
     }
 
     private String describeExtract() {

@@ -106,6 +106,53 @@ class RestoredExtractTest {
                 .contains("status_reason", "source's own");
     }
 
+    @Test
+    void refusedRunLetsNoLaterOneCloseItsDate() throws IOException {
+        cluster.runJson("backup", "--output-directory", backup);
+        loadCsv("fills", HEADER + "2026-03-03,1,lost,1,1,5,50,,,\n");
+        runEndOfDay("--confirm").assertExitStatus(0);
+        cluster.restoreBackup(backup);
+        loadCsv("fills", HEADER + "2026-03-03,1,late,1,1,1,50,,,\n2026-03-04,1,next,1,1,1,50,,,\n");
+        runEndOfDay().assertExitStatus(1);
+
+        assertThat(cluster.runCommand(
+                                "eod",
+                                "--trade-date=2026-03-04",
+                                "--finished-sources=1",
+                                "--output-directory",
+                                directory.resolve("next"))
+                        .assertExitStatus(1)
+                        .err())
+                .contains("closes_several_dates");
+    }
+
+    @Test
+    void otherMarksUnderTheSameNameReplaceNoExtract() throws IOException {
+        cluster.runJson("backup", "--output-directory", backup);
+        loadCsv("marks", "instrument_id,mark\n1,100\n", "--marks-version=close");
+        loadCsv("accounts", "account_id,name,desk\n1,alpha,rates\n");
+        runEndOfDay().assertExitStatus(0);
+        cluster.restoreBackup(backup);
+        loadCsv("marks", "instrument_id,mark\n1,200\n", "--marks-version=close");
+
+        assertThat(runEndOfDay().assertExitStatus(1).err())
+                .contains("instrument 1 changed from 100 to 200", "account 1 changed");
+    }
+
+    @Test
+    void retirementBeforeARestatementIsNoDifference() throws IOException {
+        loadCsv("instruments", "instrument_id,symbol,multiplier\n2,FUTURE,1\n");
+        loadCsv("fills", HEADER + "2026-03-02,2,F,1,2,5,100,,,\n");
+        loadCsv("expiries", "trade_date,booking_id,instrument_id,settlement_price,reason\n2026-03-02,X,2,110,final\n");
+        cluster.runJson("backup", "--output-directory", backup);
+        runEndOfDay("--confirm").assertExitStatus(0);
+        runEndOfDay("--restate").assertExitStatus(0);
+        assertThat(directory.resolve("eod/positions.csv")).content().contains("CASH.");
+        cluster.restoreBackup(backup);
+
+        runEndOfDay("--confirm").assertExitStatus(0);
+    }
+
     private CommandResult runEndOfDay(String... options) {
         return cluster.runCommand(Stream.concat(
                         Stream.of("eod", "--trade-date=2026-03-03", "--output-directory=" + directory.resolve("eod")),

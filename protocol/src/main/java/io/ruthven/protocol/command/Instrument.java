@@ -12,6 +12,9 @@ public record Instrument(
     public static final int DEFAULT_PRICE_SCALE = 9;
     public static final int DEFAULT_QUANTITY_SCALE = 0;
 
+    /** Starts the symbol of each instrument that receives the cash of retired rows. */
+    public static final String CASH_SYMBOL_PREFIX = "CASH.";
+
     public Instrument {
         Fields.checkId("id", id);
         Fields.checkName("symbol", symbol);

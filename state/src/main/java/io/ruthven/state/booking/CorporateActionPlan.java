@@ -226,7 +226,7 @@ final class CorporateActionPlan implements CorporateAction.ActionVisitor {
     static Instrument findCashInstrument(Catalogs catalogs, Instrument instrument) {
         int cashScale = instrument.getCashScale();
         int priceScale = Math.min(cashScale, Decimals.MAX_SCALE);
-        String symbol = "CASH." + instrument.currency() + "." + cashScale;
+        String symbol = Instrument.CASH_SYMBOL_PREFIX + instrument.currency() + "." + cashScale;
         for (int id = Integer.MAX_VALUE; ; id--) {
             Instrument candidate = new Instrument(
                     id, symbol, instrument.currency(), BigDecimal.ONE, priceScale, cashScale - priceScale);
