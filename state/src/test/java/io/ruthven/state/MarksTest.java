@@ -1,5 +1,11 @@
 package io.ruthven.state;
 
+import java.util.ArrayList;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.Reversal;
+import io.ruthven.protocol.command.Checkpoint;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.EpochMicros;
@@ -235,6 +241,25 @@ class MarksTest {
                 .isEqualTo(Result.ofConflict(position));
         assertThat(loadMarks("next", "other", null)).isEqualTo(Result.ofRejected(Reason.UNKNOWN_MARKS_VERSION));
         assertThat(takeCut("")).containsExactly(createMark(0, "90"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,0,25", "1,1,50", "2,0,25", "2,1,50", "2,2,25"})
+    void rebookedSplitDoesNotDivideAMarkThatWasLoadedInItsUnits(int version, int loadIndex, String expectedPrice) {
+        StateFixture upgraded = new StateFixture(version);
+        Split split = new Split(Commands.createBackOfficeId(1, "split"), Commands.STOCK, 2, 1, "ratio");
+        List<Command> commands = new ArrayList<>(List.of(
+                split,
+                new Reversal(Commands.createBackOfficeId(1, "undo"), split.id(), "repair"),
+                new Split(Commands.createBackOfficeId(1, "again"), Commands.STOCK, 2, 1, "ratio")));
+        commands.addAll(loadIndex, List.of(new Genesis(new UUID(1, 2), 0, 3), new Checkpoint()));
+        commands.addAll(loadIndex, MarksVersion.of("undated", List.of(new Mark(Commands.STOCK, new BigDecimal(50))), List.of()).toCommands("", null));
+        commands.forEach(upgraded::requireApplied);
+
+        upgraded.assertCutIsRebuiltExactly();
+
+        assertThat(upgraded.cuts.lastEntry().getValue().decodeMarks())
+                .containsExactly(new Mark(Commands.STOCK, new BigDecimal(expectedPrice)));
     }
 
     private void setLogTime(OffsetDateTime time) {

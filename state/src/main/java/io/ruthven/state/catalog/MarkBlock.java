@@ -95,7 +95,7 @@ final class MarkBlock {
         Mark mark = entry.mark();
         UnitRatio ratio = UnitRatio.IDENTITY;
         for (BookedAction<Split> split : actions.getSplits(mark.instrumentId())) {
-            MarkOrigin.Units units = entry.origin().findUnits(split, actions);
+            MarkOrigin.Units units = entry.origin().findUnits(split, actions, version);
             if (units == MarkOrigin.Units.UNKNOWN) {
                 return Optional.empty();
             }

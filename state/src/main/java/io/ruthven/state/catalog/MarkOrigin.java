@@ -61,9 +61,9 @@ record MarkOrigin(long epochDay, long position, long rowEpochDay) {
      * either the previous close or a price of that day. A vendor may or may not have adjusted a row whose own date is on
      * the other side of the ex-date.
      */
-    Units findUnits(BookedAction<Split> split, ActionCatalog actions) {
+    Units findUnits(BookedAction<Split> split, ActionCatalog actions, int version) {
         if (epochDay == ABSENT) {
-            return position < split.position() ? Units.OLD : Units.NEW;
+            return position >= split.position() || (version >= 3 && followsReversedSplit(split, actions, position)) ? Units.NEW : Units.OLD;
         }
         if ((rowEpochDay < split.getEpochDay()) != (epochDay < split.getEpochDay())) {
             return Units.UNKNOWN;
@@ -71,7 +71,7 @@ record MarkOrigin(long epochDay, long position, long rowEpochDay) {
         if (epochDay < split.getEpochDay()) {
             return Units.OLD;
         }
-        return position == ABSENT || position > split.position() || followsReversedSplit(split, actions)
+        return position == ABSENT || position > split.position() || followsReversedSplit(split, actions, 0)
                 ? Units.NEW
                 : Units.UNKNOWN;
     }
@@ -116,10 +116,10 @@ record MarkOrigin(long epochDay, long position, long rowEpochDay) {
         return origins;
     }
 
-    /** Returns whether {@code split} corrects one of the same ex-date that was booked before this mark was loaded. */
-    private boolean followsReversedSplit(BookedAction<Split> split, ActionCatalog actions) {
+    /** Returns whether {@code split} corrects one of the same ex-date that was booked before this mark was loaded, and reversed from {@code minReversalPosition} on. */
+    private boolean followsReversedSplit(BookedAction<Split> split, ActionCatalog actions, long minReversalPosition) {
         return actions.getRemovedSplits().stream()
-                .anyMatch(removed -> removed.position() < position
+                .anyMatch(removed -> removed.position() < position && removed.lastPosition() >= minReversalPosition
                         && removed.getEpochDay() == split.getEpochDay()
                         && removed.action().instrumentId() == split.action().instrumentId());
     }
