@@ -12,3 +12,12 @@ that is dated before its fill leaves its first attempt under the fill's date whe
 **Tests.** `CancelOrderTest.firstRejectionCountsAfterItsDateHasClosed` and the three after it.
 
 **Cost.** About 6 checkpoint bytes per pending amendment. One indexed record per backdated correction, and per correction that is not its group's first member.
+
+## Two cancels that stayed pending
+
+A model tester of the fix found both, in 3 of 15,000 random chains. Each needs a correction that is dated before its fill, and whose date closes.
+
+| Cause | Fix | Test in `CancelOrderTest` |
+| --- | --- | --- |
+| A regression: a correction of version 2 superseded the matching one, but counted from the closing, so it did not match either | It counts from the activation of version 3 at the latest | `closedCorrectionOfVersion2PrecedesACancelOfVersion3` |
+| A waiting cancel was dropped once the correction that it names had no link | The chain stores that correction's depth, in about one byte | `waitingCancelOfAClosedCorrectionIsTriedAgain` |

@@ -46,3 +46,7 @@ The errors of a chain sum to zero, so live rows and the dates from its last amen
 Reversing the action and booking it again repairs an open date (`bookingAnActionAgainRepairsItsDate`).
 An automatic repair was designed and not built. The reversal of an expiry reads only that expiry's position, so it would miss the moved changes, and
 each action would need its own scan at the activation, which is thousands on an expiration day.
+
+**That reversal can be rejected for version 1**, as a model tester showed (`StateKnownIssuesTest.splitOfVersion1IsReversible`): after a later action of the
+instrument, even a reversed one, because that version kept only the latest position and may hide others, or if the action changed a row with a later opening.
+Adjustments remain the remedy. No fix was attempted.

@@ -14,3 +14,8 @@ a chain of two, lost by the documented ranking. The load exited with 0 and no no
 **Fix**, under version 3. The loader names the line and the remedy, and the FIX gateway logs the ID. **Test.** `LoadCommandTest.namesACorrectionThatDoesNotPrevail`.
 
 **Cost.** None. A resend has no reason, because every reloaded file with two successive corrections would get the notice.
+
+A model tester of the fix saw a group's notice blame its first line. It now names the group.
+
+**Not fixed.** A correction that loses while it attaches from the pending list has had its result already, and a reason on the fill's result would blame the
+wrong row (`StateKnownIssuesTest.pendingCorrectionThatLosesIsReported`).

@@ -355,8 +355,10 @@ final class ReportBooker {
                 cancelledCount.incrementAndGet();
             } else if (result.hasLosingCorrection()) {
                 LOG.warn(
-                        "correction {} changed no current position, because another correction of its fill outranks it",
-                        MappedReport.listMembers(report.command()).get(0).id());
+                        "a correction among {} changed no current position, because another correction of its fill outranks it",
+                        MappedReport.listMembers(report.command()).stream()
+                                .map(Booking::id)
+                                .toList());
             }
         }
         return true;

@@ -126,6 +126,35 @@ class CancelOrderTest {
         assertThat(state.getNonZeroRows()).isEmpty();
     }
 
+    @Test
+    void closedCorrectionOfVersion2PrecedesACancelOfVersion3() {
+        StateFixture upgraded = new StateFixture(2);
+        Correction missing = createCorrection(createId(1, "b"), FILL, 1, 50);
+        upgraded.requireApplied(
+                FILL,
+                BACKDATED_CORRECTION,
+                new Genesis(new UUID(1, 2), 0, 3),
+                BACKDATED_CANCEL.withIds(createId(1, "x"), missing.id()));
+
+        upgraded.closeDatesBefore(1);
+        upgraded.requireApplied(missing);
+
+        assertThat(upgraded.getNonZeroRows()).isEmpty();
+    }
+
+    @Test
+    void waitingCancelOfAClosedCorrectionIsTriedAgain() {
+        state.requireApplied(
+                BACKDATED_CORRECTION,
+                SECOND,
+                new Cancel(createId(1, "x"), BACKDATED_CORRECTION.id(), 0, 0, false, BigDecimal.valueOf(70)));
+
+        closeFirstDate();
+        state.requireApplied(FILL, FIRST);
+
+        assertThat(state.getNonZeroRows()).isEmpty();
+    }
+
     private void closeFirstDate() {
         state.closeDatesBefore(1);
         state.replaceCursors(() -> {

@@ -1,14 +1,10 @@
 package io.ruthven.state;
 
-import java.util.ArrayList;
-import io.ruthven.protocol.command.Command;
-import io.ruthven.protocol.command.Reversal;
-import io.ruthven.protocol.command.Checkpoint;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.EpochMicros;
+import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.ExchangeRate;
 import io.ruthven.protocol.command.FillId;
@@ -22,11 +18,13 @@ import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.ResetLogTime;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.Split;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -34,6 +32,8 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MarksTest {
     private static final int FIRST_ID = 1000;
@@ -253,7 +253,10 @@ class MarksTest {
                 new Reversal(Commands.createBackOfficeId(1, "undo"), split.id(), "repair"),
                 new Split(Commands.createBackOfficeId(1, "again"), Commands.STOCK, 2, 1, "ratio")));
         commands.addAll(loadIndex, List.of(new Genesis(new UUID(1, 2), 0, 3), new Checkpoint()));
-        commands.addAll(loadIndex, MarksVersion.of("undated", List.of(new Mark(Commands.STOCK, new BigDecimal(50))), List.of()).toCommands("", null));
+        commands.addAll(
+                loadIndex,
+                MarksVersion.of("undated", List.of(new Mark(Commands.STOCK, new BigDecimal(50))), List.of())
+                        .toCommands("", null));
         commands.forEach(upgraded::requireApplied);
 
         upgraded.assertCutIsRebuiltExactly();

@@ -17,6 +17,7 @@ import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Retirement;
 import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.Split;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +85,45 @@ class StateKnownIssuesTest {
         assertThatThrownBy(() -> assertThat(recordCount.get()).isLessThan(50))
                 .isInstanceOf(AssertionError.class)
                 .hasMessageFindingMatch("100\\d");
+    }
+
+    @Test
+    void pendingCorrectionThatLosesIsReported() {
+        StateFixture state = new StateFixture();
+        List<Result> results = Stream.of(
+                        createCorrection("c", "a", "200", "0"),
+                        createCorrection("b", "a", "300", "0"),
+                        createFill("a", "100", "0"))
+                .map(state::applyCommand)
+                .toList();
+
+        assertThatThrownBy(() -> assertThat(results).anyMatch(Result::hasLosingCorrection))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("PENDING");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void splitOfVersion1IsReversible(boolean hasLaterOpening) {
+        StateFixture state = new StateFixture(1);
+        Split split = new Split(createBackOfficeId(1, "split"), STOCK, 2, 1, "2 for 1");
+        Split later = new Split(createBackOfficeId(2, "later"), STOCK, 3, 1, "3 for 1");
+        Genesis upgrade = new Genesis(new UUID(1, 2), 0, 3);
+        if (hasLaterOpening) {
+            state.requireApplied(
+                    new OpeningPosition(
+                            createBackOfficeId(2, "opening"), 1, STOCK, BigDecimal.ONE, BigDecimal.ZERO, "opening"),
+                    split,
+                    upgrade);
+        } else {
+            state.requireApplied(
+                    split, later, upgrade, new Reversal(createBackOfficeId(2, "undo"), later.id(), "repair"));
+        }
+        Reversal reversal = new Reversal(createBackOfficeId(1, "undo"), split.id(), "repair");
+
+        assertThatThrownBy(() -> state.requireApplied(reversal))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining(hasLaterOpening ? "ROW_HAS_BALANCE" : "ORIGINAL_BEFORE_SPLIT_OR_EXPIRY");
     }
 
     @Test

@@ -73,7 +73,10 @@ final class LoadReport implements ResultWindow.Listener {
         } else if (result.reason() == Reason.DATE_CLOSED && result.status() == Status.UNKNOWN) {
             closedDateCount += rowCount;
         } else if (result.hasLosingCorrection() && ++losingCorrectionCount <= MAX_DESCRIBED_FAILURES) {
-            printFailure(locationPrefix + lineNumber + ": another correction of the fill outranks this one", result);
+            printFailure(
+                    locationPrefix + lineNumber + ": another correction of the fill outranks "
+                            + (rowCount == 1 ? "this one" : "one of the " + rowCount + " rows of this group"),
+                    result);
         }
         if (result.status() == Status.DUPLICATE && result.reason() == Reason.ALREADY_REVERSED) {
             reversedCount += rowCount;

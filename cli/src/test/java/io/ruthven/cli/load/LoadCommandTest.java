@@ -117,6 +117,13 @@ class LoadCommandTest {
         assertThat(result.assertExitStatus(0).err())
                 .contains("line 5: another correction", "(applied: contents_differ)", "1 corrections changed no");
         assertThat(readRows(cluster, "forty")).containsExactly("1 200 -200");
+
+        CommandResult grouped = cluster.loadCsv("fills", FILL_COLUMNS + """
+                ,action,original_fill_id,group_id
+                2024-01-31,40,b,40,1,1,1,,,g
+                2024-01-31,40,0007,40,1,300,1,correct,a,g
+                """);
+        assertThat(grouped.err()).contains("one of the 2 rows of this group");
     }
 
     @Test

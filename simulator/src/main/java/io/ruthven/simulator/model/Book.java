@@ -69,7 +69,7 @@ final class Book {
     final Set<Integer> retiredRowAccountIds = new HashSet<>();
 
     private final Map<Row, OpeningPosition> importedOpenings = new TreeMap<>(Row.KEY_ORDER);
-    private long version3Position = Long.MAX_VALUE;
+    long version3Position = Long.MAX_VALUE;
     private long upgradePosition = Long.MAX_VALUE;
     private LocalDate upgradeDate = LocalDate.EPOCH;
 

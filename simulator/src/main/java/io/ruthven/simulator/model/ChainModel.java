@@ -150,7 +150,6 @@ final class ChainModel {
         List<Amendment> waiting = new ArrayList<>(pending.stream()
                 .filter(amendment -> arrived instanceof Amendment
                         && amendment instanceof Cancel
-                        && !book.isClosed(amendment.originalId())
                         && (amendment.originalId().equals(fill.id())
                                 || (waitingIds.contains(amendment.originalId())
                                         && Objects.equals(
@@ -370,7 +369,7 @@ final class ChainModel {
     /** The cluster does not know the position of a closed date's amendment that attached before version 3. */
     private long getFirstPosition(Amendment amendment) {
         if (book.isClosed(amendment.id()) && !pending.contains(amendment) && !version3Ids.contains(amendment.id())) {
-            return book.closurePosition;
+            return Math.min(book.closurePosition, book.version3Position);
         }
         return book.rejectionPositions.getOrDefault(
                 amendment.id(),

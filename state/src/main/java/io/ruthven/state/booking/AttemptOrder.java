@@ -111,14 +111,18 @@ final class AttemptOrder {
         return index >= 0 && index < memberIds.indexOf(cancelId);
     }
 
-    /** Requires an amendment that is booked or in the current command. If attached and of a closed date, returns an upper bound. */
+    /** Requires an amendment that is booked or in the current command. If attached before version 3 and of a closed date, returns an upper bound. */
     Attempt findFirstAttempt(FillId id) {
         Attempt pendingAttempt = context.catalogs().getPending().findFirstAttempt(id);
         if (pendingAttempt != null) {
             return pendingAttempt;
         }
         return context.isClosed(id)
-                ? new Attempt(context.catalogs().getClosedDates().position(), 0)
+                ? new Attempt(
+                        Math.min(
+                                context.catalogs().getClosedDates().position(),
+                                context.catalogs().getLog().getVersion3Position()),
+                        0)
                 : Objects.requireNonNullElseGet(findEarlierAttempt(id), () -> getCurrentAttempt(id));
     }
 

@@ -26,6 +26,18 @@ final class Chain {
     /** Keeps a state within one history record. */
     private static final int MAX_WAITING_ID_COUNT = 8;
 
+    /** An attached amendment that a pending cancel names. Its link disappears if its date closes before the fill's. */
+    record WaitingId(FillId id, int depth) {
+        void encode(ByteWriter writer) {
+            id.encode(writer);
+            writer.writeVarLong(depth);
+        }
+
+        static WaitingId decode(ByteReader reader) {
+            return new WaitingId(FillId.decode(reader), reader.readVarInt(Integer.MAX_VALUE));
+        }
+    }
+
     /**
      * The state that a revision stores. The two lists are empty before version 3.
      *
@@ -40,7 +52,7 @@ final class Chain {
             @Nullable Correction winner,
             boolean knowsWinner,
             List<ChainTimeline.Step> steps,
-            List<FillId> waitingIds) {
+            List<WaitingId> waitingIds) {
         static final State UNAMENDED = new State(false, 0, null);
         static final State CANCELLED = new State(true, 0, null);
 
@@ -55,7 +67,7 @@ final class Chain {
         }
 
         /** Requires at least one step. */
-        static State ofSteps(List<ChainTimeline.Step> steps, List<FillId> waitingIds) {
+        static State ofSteps(List<ChainTimeline.Step> steps, List<WaitingId> waitingIds) {
             ChainTimeline.Step last = steps.get(steps.size() - 1);
             return last.amendment() instanceof Correction correction
                     ? new State(false, last.depth(), correction, true, steps, waitingIds)
@@ -71,7 +83,7 @@ final class Chain {
                     : new State(cancelled, highest.depth(), (Correction) highest.amendment(), true, steps, waitingIds);
         }
 
-        State withWaitingIds(List<FillId> ids) {
+        State withWaitingIds(List<WaitingId> ids) {
             return new State(cancelled, winnerDepth, winner, knowsWinner, steps, ids);
         }
 
@@ -84,7 +96,7 @@ final class Chain {
                 boolean storesWinner = cancelled && knowsWinner;
                 writer.writeByte(storesWinner ? CANCELLED_TIMELINE_TAG : TIMELINE_TAG)
                         .writeList(steps, ChainTimeline.Step::encode)
-                        .writeList(waitingIds, FillId::encode);
+                        .writeList(waitingIds, WaitingId::encode);
                 if (storesWinner) {
                     writer.writeList(listWinner(), ChainTimeline.Step::encode);
                 }
@@ -99,7 +111,7 @@ final class Chain {
         static State decode(ByteReader reader) {
             int tag = reader.readUnsignedByte();
             if (tag >= TIMELINE_TAG) {
-                State state = ofSteps(reader.readList(ChainTimeline.Step::decode), reader.readList(FillId::decode));
+                State state = ofSteps(reader.readList(ChainTimeline.Step::decode), reader.readList(WaitingId::decode));
                 return tag == TIMELINE_TAG ? state : state.withWinner(reader.readList(ChainTimeline.Step::decode));
             }
             int depth = reader.readVarInt(Integer.MAX_VALUE);
@@ -262,14 +274,15 @@ final class Chain {
     }
 
     /** Returns the members that a pending cancel may name although they are attached. */
-    List<FillId> getWaitingIds() {
-        return Stream.concat(Stream.of(root.id()), state.waitingIds().stream()).toList();
+    List<WaitingId> getWaitingIds() {
+        return Stream.concat(Stream.of(new WaitingId(root.id(), 0)), state.waitingIds().stream())
+                .toList();
     }
 
     /** Replaces the result of {@link #getWaitingIds}. Beyond the limit, a cancel is not tried again. */
-    void setWaitingIds(Stream<FillId> ids) {
+    void setWaitingIds(Stream<WaitingId> ids) {
         if (!state.steps().isEmpty()) {
-            state = state.withWaitingIds(ids.filter(id -> !id.equals(root.id()))
+            state = state.withWaitingIds(ids.filter(waiting -> waiting.depth() > 0)
                     .distinct()
                     .limit(MAX_WAITING_ID_COUNT)
                     .toList());

@@ -6,6 +6,7 @@ import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.state.history.HistoryRecord;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -36,6 +37,7 @@ final class ChainStore {
     private final HistoryRecorder recorder;
     private final Map<FillId, Chain> chains = new LinkedHashMap<>();
     private final Map<FillId, Link> newLinks = new LinkedHashMap<>();
+    private final Map<FillId, Link> knownLinks = new HashMap<>();
 
     ChainStore(HistoryRecorder recorder) {
         this.recorder = recorder;
@@ -64,8 +66,8 @@ final class ChainStore {
     /** Returns the link of {@code id}, or null if it is unknown or a pending amendment. */
     @Nullable
     Link findLink(FillId id) {
-        if (newLinks.containsKey(id)) {
-            return newLinks.get(id);
+        if (knownLinks.containsKey(id)) {
+            return knownLinks.get(id);
         }
         HistoryEntry entry = chains.containsKey(id) ? null : recorder.findBooking(id);
         if (entry != null && entry.command() instanceof Fill) {
@@ -81,6 +83,12 @@ final class ChainStore {
 
     void addLink(FillId amendmentId, Link link) {
         newLinks.put(amendmentId, link);
+        cacheLink(amendmentId, link);
+    }
+
+    /** Makes {@link #findLink} return {@code link}, even if the date of {@code id} has closed. Records nothing. */
+    void cacheLink(FillId id, Link link) {
+        knownLinks.put(id, link);
     }
 
     void recordChanges() {

@@ -257,18 +257,21 @@ final class TradeRules {
         attachable.addAll(pending.getAmendmentsOf(arrived.id()));
         Set<Amendment> waitingCancels = new TreeSet<>(DATE_ORDER);
         if (arrived instanceof Amendment) {
-            // A member whose date has closed has no link any more.
-            chain.getWaitingIds().stream()
-                    .filter(id -> chains.findLink(id) != null)
-                    .flatMap(id -> pending.getAmendmentsOf(id).stream())
-                    .filter(Cancel.class::isInstance)
-                    .forEach(waitingCancels::add);
+            for (Chain.WaitingId waiting : chain.getWaitingIds()) {
+                chains.cacheLink(waiting.id(), new ChainStore.Link(chain.getRootId(), waiting.depth()));
+                pending.getAmendmentsOf(waiting.id()).stream()
+                        .filter(Cancel.class::isInstance)
+                        .forEach(waitingCancels::add);
+            }
         }
         do {
             attachable.addAll(waitingCancels);
             waitingCancels.clear();
         } while (attachQueued(chain, arrived, attachable, waitingCancels) && !waitingCancels.isEmpty());
-        chain.setWaitingIds(waitingCancels.stream().map(Amendment::originalId));
+        chain.setWaitingIds(waitingCancels.stream()
+                .map(Amendment::originalId)
+                .map(id -> new Chain.WaitingId(
+                        id, Objects.requireNonNull(chains.findLink(id)).depth())));
     }
 
     /** Drains {@code attachable}, and returns whether it attached any. */

@@ -63,7 +63,9 @@ record MarkOrigin(long epochDay, long position, long rowEpochDay) {
      */
     Units findUnits(BookedAction<Split> split, ActionCatalog actions, int version) {
         if (epochDay == ABSENT) {
-            return position >= split.position() || (version >= 3 && followsReversedSplit(split, actions, position)) ? Units.NEW : Units.OLD;
+            return position >= split.position() || (version >= 3 && followsReversedSplit(split, actions, position))
+                    ? Units.NEW
+                    : Units.OLD;
         }
         if ((rowEpochDay < split.getEpochDay()) != (epochDay < split.getEpochDay())) {
             return Units.UNKNOWN;
@@ -119,7 +121,8 @@ record MarkOrigin(long epochDay, long position, long rowEpochDay) {
     /** Returns whether {@code split} corrects one of the same ex-date that was booked before this mark was loaded, and reversed from {@code minReversalPosition} on. */
     private boolean followsReversedSplit(BookedAction<Split> split, ActionCatalog actions, long minReversalPosition) {
         return actions.getRemovedSplits().stream()
-                .anyMatch(removed -> removed.position() < position && removed.lastPosition() >= minReversalPosition
+                .anyMatch(removed -> removed.position() < position
+                        && removed.lastPosition() >= minReversalPosition
                         && removed.getEpochDay() == split.getEpochDay()
                         && removed.action().instrumentId() == split.action().instrumentId());
     }
