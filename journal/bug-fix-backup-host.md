@@ -7,6 +7,8 @@
 **Fix.** `HostRotation` rotates that task's address array after a connection without a Logon. It needs reflection, because the library returns only a copy.
 Restarting the connector with other settings was rejected without a trial: it recreates the session, and bypasses `ReconnectInterval`.
 
-**Test.** `HostRotationTest`.
+**Wrong guess.** The first version relied on the filter's `sessionClosed`. A model tester of the fix showed that a refused certificate then rotated nothing. It now uses the session's close future.
+
+**Tests.** `HostRotationTest`, `TlsSessionTest.initiatorTriesTheNextHostAfterARefusedCertificate`.
 
 **Cost.** A dependency on two private field names. If an upgrade of the library renames them, every test of an initiator fails. A connect that races with the rotation repeats a host once.

@@ -77,6 +77,13 @@ final class ReportFilter extends IoFilterAdapter {
         }
     }
 
+    /** The close future completes before {@link #sessionClosed}, which is not called after a failed TLS handshake. */
+    @Override
+    public void sessionCreated(NextFilter next, IoSession session) {
+        session.getCloseFuture().addListener(future -> disconnectListener.accept(connections.containsKey(session)));
+        next.sessionCreated(session);
+    }
+
     @Override
     public void sessionOpened(NextFilter next, IoSession session) {
         session.getConfig().setReaderIdleTime(logonTimeoutSeconds);
@@ -94,7 +101,7 @@ final class ReportFilter extends IoFilterAdapter {
 
     @Override
     public void sessionClosed(NextFilter next, IoSession session) {
-        disconnectListener.accept(connections.remove(session) != null);
+        connections.remove(session);
         next.sessionClosed(session);
     }
 

@@ -19,6 +19,7 @@ import java.security.KeyStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Scanner;
+import java.util.concurrent.FutureTask;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -117,6 +118,40 @@ class TlsSessionTest {
                     Socket socket = listener.accept()) {
                 Scanner input = new Scanner(socket.getInputStream(), StandardCharsets.ISO_8859_1);
                 assertThat(input.findWithinHorizon("\00135=A\001", 0) != null).isEqualTo(isAccepted);
+            }
+        }
+    }
+
+    @Test
+    void initiatorTriesTheNextHostAfterARefusedCertificate(@TempDir Path directory) throws Exception {
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+        try (ServerSocket primary =
+                        createContext("foreign").getServerSocketFactory().createServerSocket(0, 1, loopback);
+                ServerSocket backup =
+                        createContext("address").getServerSocketFactory().createServerSocket(0, 1, loopback)) {
+            FutureTask<Void> handshakes = new FutureTask<>(() -> {
+                while (true) {
+                    try (Socket socket = primary.accept()) {
+                        new Scanner(socket.getInputStream(), StandardCharsets.ISO_8859_1).forEachRemaining(token -> {});
+                    }
+                }
+            });
+            new Thread(handshakes).start();
+            backup.setSoTimeout(60_000);
+            RunningGateway gateway = RunningGateway.start(
+                    GatewayFixture.loadInitiatorSettings(
+                            directory,
+                            primary.getLocalPort(),
+                            "SocketConnectHost1=127.0.0.1",
+                            "SocketConnectPort1=" + backup.getLocalPort(),
+                            "SocketUseSSL=Y",
+                            "SocketTrustStore=" + keyDirectory.resolve("address"),
+                            "SocketTrustStorePassword=" + PASSWORD),
+                    new GatewayFixture());
+            try (gateway;
+                    Socket socket = backup.accept()) {
+                Scanner input = new Scanner(socket.getInputStream(), StandardCharsets.ISO_8859_1);
+                assertThat(input.findWithinHorizon("\00135=A\001", 0)).isNotNull();
             }
         }
     }
