@@ -45,3 +45,9 @@ The new rows of `BrokerFileTest` failed before the fix. The cost is `--ignore-co
 
 A further model tester booked an unexecuted order, because one list of words served orders and trades: `OrdStatus=New` passed while its code 0
 was refused. Order headers now accept only words for an execution. Test: `StatusColumnsTest`.
+
+## Summaries and yields
+
+A model tester of the connectors reported that a file with both an order's summary and its executions booked both, and that a yield was booked as a price.
+`LevelOfDetail`, `MultiLegReportingType` and `PriceType` were not checked. `ReportTypeCheck` refuses these rows. A file of only summaries still loads, because it has each
+trade once. Tests: three refused and two accepted rows of `BrokerFileTest`.

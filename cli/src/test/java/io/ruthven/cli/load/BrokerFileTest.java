@@ -69,6 +69,8 @@ class BrokerFileTest {
             fill_id,symbol,Code,qty,price / a,ACME,0,4,1 / b,ACME,1,-1,1 | | 1 3 -3
             fill_id,symbol,Code,qty,price / a,ACME,2,1,1 / b,ACME,3,1,1 | --value side=buy | 1 2 -2
             fill_id,symbol,Way,qty,price / a,ACME,Buy,4,1 | | 1 4 -4
+            fill_id,symbol,qty,price,LevelOfDetail,PriceType / a,ACME,-4,1,ORDER,Limit | | 1 -4 4
+            fill_id,symbol,qty,price,MultiLegReportingType,PriceType / a,ACME,-4,1,1,2 / b,ACME,-4,1,3,2 | | 1 -8 8
             fill_id,symbol,qty,price / a,acme,-4,1 / b,Acme,-4,1 | | 1 -8 8
             fill_id,symbol,qty,price,Symbol Suffix / a,ACME.B,-4,1,B / b,ACME.B,-4,1,N/A | | 43 -8 8
             fill_id,instrument_id,qty,price,Symbol Suffix / a,46,-4,1,PRC | | 46 -4 4
@@ -143,6 +145,9 @@ class BrokerFileTest {
             fill_id,symbol,qty,price,Put/Call,Strike / a,7203,-4,1,Call,3000 | | underlying
             fill_id,symbol,qty,price,Security Type,Expiry / a,ACME,-4,1,FUT,2027-03-19 | | underlying
             fill_id,symbol,qty,price,AssetClass / a,ACME,-4,1,OPT | | underlying
+            fill_id,symbol,qty,price,LevelOfDetail / a,ACME,-4,1,ORDER / b,ACME,-4,1,EXECUTION | | booked twice
+            fill_id,symbol,qty,price,MultiLegReportingType / a,ACME,-4,1,3 / b,ACME,-4,1,2 | | booked twice
+            fill_id,symbol,qty,price,PriceType / a,ACME,-4,1,Yield | | yield, spread
             fill_id,symbol,qty,price,Symbol Suffix / a,ACME,-4,1,PRL | | another security than ACME
             fill_id,symbol,qty,price,SymbolSfx / a,ACME,-4,1,E | | another security than ACME
             fill_id,instrument_id,symbol,qty,price / a,47,TpC,-4,1 | | which is instrument 46

@@ -91,6 +91,7 @@ public final class ColumnChecks {
         CancelMarkers markers = CancelMarkers.ofFills(input);
         AmendmentRows amendments = new AmendmentRows(input);
         OriginalIdCheck.checkOriginalIds(input);
+        input.addIgnoredFieldCheck(new ReportTypeCheck(input)::checkField);
         input.addIgnoredFieldCheck(field -> {
             if (markers.isMarked(field) && !(markers.isExplainedByAmendment(field) && amendments.explainsMark(field))) {
                 throw createRefusal(
