@@ -39,12 +39,25 @@ admitted. We had guessed that this window was too short to matter. When a frame 
 since. That takes 1 MiB. `copyReportsACancelThatWasAdmittedWhileItWaited` fails without it, and the script passed three times, with 480 such resends.
 The bursty benchmark at 20,000 fills/s, on one replica of a busy machine, had a p99 of 20, 13 and 11 ms before these fixes and 23, 10 and 23 ms after, alternately. That is within its noise.
 
-**Still open** for a copy whose cancel is admitted after that point, while its connection has a backlog
+**It stayed open** for a copy whose cancel is admitted after that point, while its connection has a backlog
 (`simultaneousCopyReportsACancelThatPrecedesItsClientsPreviousFill`). Restoring copies works only before a frame's first batch is queued. Failing the frame
 later would make redundant gateways retry at every quick cancel, and give HTTP a 503 without a fault. Changing the reason afterwards would report a cancel
 that follows the client's next fill. None of the three was built.
 
-**A model tester of these fixes found two more.** A reversal did not count as an amendment; it does now (`ConcurrentAmendmentTest`, which failed before). The other is **open**: a
+**A model tester of these fixes found two more.** A reversal did not count as an amendment; it does now (`ConcurrentAmendmentTest`, which failed before). The other stayed open at first: a
 follower can show a cancel before the leader has applied it, and another client's resend then lacks the reason (`resendAloneIsLoggedAfterACancel`). Dropping the first condition above
 would fix it, but by calculation logs up to 0.8% of a replay beside live cancels, with a disk read in apply for each. An exact set of the unapplied amendments' IDs would avoid that,
 but decodes every replayed fill on the sequencer, and misses a cancel that names a correction. Neither was built.
+
+## The last two windows
+
+**A cancel between two batches of a frame.** Admission now tests the copies that follow the frame's admitted commands before each batch. If one has been amended, the rest of the
+frame is parsed again with its copies. The earlier copies precede the cancel, and keep their results. Holding the cancel back instead would deadlock two frames that each cancel the other's
+copy. The table also forgot an amendment when another used its slot, so it now stores the slot's last amendment number; a collision costs only the second parse.
+Tests: `copiesBetweenNewFillsReportACancelFromItsPositionOn`, `removedCopyStaysOutdatedAfterAnotherAmendmentOfItsSlot`.
+
+**A resend without a new fill.** Any connection's unapplied amendment now counts. `RecentAmendments` is an exact map with positions, so it has no false positives. A cancel that names a
+correction concerns only fills that were already amended, and those duplicates are logged whenever an amendment is unapplied. The first design also logged every repeated group; `DuplicateDetector` now marks
+a group of unamended fills as it does a single one. Test: `resendsWithoutNewFillsReportUnappliedCancelsAndOnlyThoseAreLogged`.
+
+**Cost.** About 3 MB on the leader instead of 1 MiB, by calculation. While an amendment is unapplied, the sequencer decodes each replayed fill, and replayed amendments and amended fills take a log position.

@@ -11,6 +11,7 @@ import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.PutAccount;
@@ -172,7 +173,6 @@ class CopyScenarioTest extends ThreeReplicaFixture {
 
     /** The resend counts as a copy before the cancel arrives, and then waits behind its client's backlog. */
     @Test
-    @Tag("known-issue")
     void simultaneousCopyReportsACancelThatPrecedesItsClientsPreviousFill() {
         List<Reason> reasons = new ArrayList<>();
         for (int round = 0; round < 10 && !reasons.contains(Reason.NONE); round++) {
@@ -191,9 +191,76 @@ class CopyScenarioTest extends ThreeReplicaFixture {
             }
         }
 
-        assertThatThrownBy(() -> assertThat(reasons).containsOnly(Reason.CANCELLED))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("NONE");
+        assertThat(reasons).containsOnly(Reason.CANCELLED);
+    }
+
+    /** The cancel is admitted between two batches of the frame, so that only the later copies become ordinary commands. */
+    @Test
+    void copiesBetweenNewFillsReportACancelFromItsPositionOn() {
+        int dividedFrameCount = 0;
+        for (int round = 0; round < 10; round++) {
+            List<Fill> booked = createFills(10);
+            List<Result> originals = awaitResults(submitCommands(scenario.client, booked));
+            List<Fill> frame = new ArrayList<>();
+            for (int index = 0; index < 600; index++) {
+                frame.addAll(List.of(booked.get(index % 2), scenario.createFill()));
+            }
+            List<CompletableFuture<Result>> calls = submitCommands(dropCopy, frame);
+            cluster.runFor(Duration.ofNanos(round * 100_000L));
+            FillId id = booked.get(0).id();
+            long cancelPosition = cluster.awaitResult(scenario.client.submitCommand(
+                            new Cancel(new FillId(id.tradeDate(), id.source(), "cancel-" + round), id)))
+                    .position();
+            List<Result> results = awaitResults(calls);
+
+            long previousPosition = 0;
+            for (int index = 0; index < 600; index++) {
+                Result copy = results.get(2 * index);
+                Result next = results.get(2 * index + 1);
+                assertThat(copy.status()).isEqualTo(Status.DUPLICATE);
+                assertThat(copy.position()).isEqualTo(originals.get(index % 2).position());
+                assertThat(next.status()).isEqualTo(Status.APPLIED);
+                assertThat(next.position()).isGreaterThan(previousPosition);
+                if (index % 2 == 1 || next.position() < cancelPosition) {
+                    assertThat(copy.reason()).isEqualTo(Reason.NONE);
+                } else if (previousPosition > cancelPosition) {
+                    assertThat(copy.reason()).isEqualTo(Reason.CANCELLED);
+                }
+                previousPosition = next.position();
+            }
+            dividedFrameCount +=
+                    results.get(1).position() < cancelPosition && cancelPosition < previousPosition ? 1 : 0;
+        }
+        assertThat(dividedFrameCount).isPositive();
+    }
+
+    @Test
+    void resendsWithoutNewFillsReportUnappliedCancelsAndOnlyThoseAreLogged() {
+        Command cancelledGroup = Group.of(fills.get(2), fills.get(3));
+        List<Command> bookings =
+                List.of(fills.get(0), fills.get(1), cancelledGroup, Group.of(fills.get(4), fills.get(5)), fills.get(6));
+        awaitResults(submitCommands(scenario.client, bookings));
+        FillId correctionId =
+                new FillId(fills.get(1).id().tradeDate(), fills.get(1).id().source(), "correction");
+        scenario.submitCommand(
+                new Correction(correctionId, fills.get(1).id(), fills.get(1).execution()));
+        List<CompletableFuture<Result>> cancels = submitWithoutCommit(Stream.of(
+                        fills.get(0).id(), correctionId, fills.get(3).id())
+                .map(id -> new Cancel(
+                        new FillId(
+                                id.tradeDate(),
+                                id.source(),
+                                "cancel-" + id.text().hashCode()),
+                        id))
+                .toList());
+        List<CompletableFuture<Result>> resends = submitCommands(dropCopy, bookings);
+        resumeCommits();
+
+        assertThat(awaitResults(resends))
+                .extracting(Result::reason)
+                .containsExactly(Reason.CANCELLED, Reason.CANCELLED, Reason.CANCELLED, Reason.NONE, Reason.NONE);
+        assertThat(cluster.awaitResult(dropCopy.submitCommand(scenario.createFill())))
+                .isEqualTo(Result.ofApplied(cluster.awaitResult(cancels.get(2)).position() + 4));
     }
 
     @Test

@@ -10,7 +10,7 @@ public final class CopyList {
     /** No original was admitted before this epoch. */
     long epoch;
 
-    /** The table's count of amendments before the copies were removed. */
+    /** The table's count of amendments before the copies were removed, or when they were last found unamended. */
     long amendmentCount;
 
     boolean hasOnlyFills;
@@ -84,6 +84,11 @@ public final class CopyList {
     /** Requires {@link #areOriginalsDequeued}. */
     public boolean hasRefusedOriginal() {
         return hasRefusedOriginal;
+    }
+
+    /** Keeps only the first {@code retainedCount} copies. Requires {@link #areOriginalsDequeued}. */
+    public void truncateCopies(int retainedCount) {
+        count = retainedCount;
     }
 
     public void clear() {

@@ -33,8 +33,8 @@ public final class CopyTable {
     private volatile long activeUntilPosition;
     private volatile long epoch = 1;
 
-    /** By slot, the hash of the fill that was amended last. Only the sequencer uses it. */
-    private final long[] amendedHashes = new long[SLOT_COUNT];
+    /** By slot, the {@link #amendmentCount} after the last amendment of a fill. Only the sequencer uses it. */
+    private final long[] amendmentNumbers = new long[SLOT_COUNT];
 
     /** Rises after the amended fill's slot has been cleared. */
     private volatile long amendmentCount;
@@ -68,8 +68,8 @@ public final class CopyTable {
             byte[] key = amendment.originalId().toBytes();
             long hash = hashKey(key, 0, key.length);
             slots.set(getSlot(hash), 0);
-            amendedHashes[getSlot(hash)] = hash;
             long nextCount = amendmentCount + 1;
+            amendmentNumbers[getSlot(hash)] = nextCount;
             amendmentCount = nextCount;
         } else if (command.getType().getCategory() == CommandType.Category.ADMINISTRATION) {
             startEpoch();
@@ -103,14 +103,17 @@ public final class CopyTable {
         return copies.getCount() > 0 && copies.epoch < minValidEpoch;
     }
 
-    /** Returns whether an amendment of one of {@code copies} has been admitted since its removal. Runs on the sequencer. */
-    public boolean hasAmendedOriginal(CopyList copies) {
-        for (int index = 0; copies.amendmentCount != amendmentCount && index < copies.getCount(); index++) {
-            long hash = copies.getHash(index);
-            if (amendedHashes[getSlot(hash)] == hash) {
+    /**
+     * Returns false only if no amendment of the {@code copies} from {@code startIndex} on has been admitted since their
+     * removal. Runs on the sequencer, with a {@code startIndex} that never decreases.
+     */
+    public boolean hasAmendedOriginal(CopyList copies, int startIndex) {
+        for (int index = startIndex; copies.amendmentCount != amendmentCount && index < copies.getCount(); index++) {
+            if (amendmentNumbers[getSlot(copies.getHash(index))] > copies.amendmentCount) {
                 return true;
             }
         }
+        copies.amendmentCount = amendmentCount;
         return false;
     }
 

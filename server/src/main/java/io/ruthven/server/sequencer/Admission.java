@@ -187,6 +187,10 @@ final class Admission {
                 || !checkRepeats(queue, batch)) {
             return false;
         }
+        if (batch.getSubmission().hasAmendedCopy(batch.getStartIndex())) {
+            hasStartedCheck |= queue.tryRestoreCopies(applier.getState());
+            return false;
+        }
         batch.classifyReversal();
         if (batch.startsEntry() && !proposals.canStartEntry(batch)) {
             return false;

@@ -10,10 +10,10 @@ import java.util.Objects;
 
 /**
  * Keeps the early results of one connection in submission order. A repeat is looked up in the applied state, which may
- * lack earlier commands of its connection. If one of those could change the result, the repeat is logged instead.
+ * lack earlier commands of its connection, and amendments of any connection that a follower has already shown. If one of
+ * those could change the result, the repeat is logged instead.
  */
 final class EarlyResultGuard {
-    private final UnappliedCommands loggedCommands = new UnappliedCommands();
     private final UnappliedCommands commandsOtherThanFills = new UnappliedCommands();
 
     private boolean hasDiscardedResult;
@@ -21,18 +21,11 @@ final class EarlyResultGuard {
     /** Runs directly before {@code commands} are logged. Their lookups included {@code lookupPosition}. */
     void discardOutdatedResults(
             PreparedBatch commands, long entryNumber, long lookupPosition, RecentAmendments amendments) {
-        int firstLoggedIndex = 0;
-        while (firstLoggedIndex < commands.getCommandCount() && commands.hasEarlyResult(firstLoggedIndex)) {
-            firstLoggedIndex++;
-        }
         hasDiscardedResult = false;
         for (int index = commands.findSingleApplyCommand(0);
                 index < commands.getCommandCount();
                 index = commands.findSingleApplyCommand(index + 1)) {
-            // A logged fill orders the repeat after the amendments of other connections that precede that fill.
-            boolean isLookupOutdated = commandsOtherThanFills.mayBeMissedAt(lookupPosition)
-                    || ((firstLoggedIndex < index || loggedCommands.mayBeMissedAt(lookupPosition))
-                            && amendments.mayBeMissedAt(lookupPosition));
+            boolean isLookupOutdated = commandsOtherThanFills.mayBeMissedAt(lookupPosition);
             if (!commands.hasEarlyResult(index)) {
                 if (!commands.hasOnlyFills(index)) {
                     commandsOtherThanFills.recordAdmission(entryNumber);
@@ -40,11 +33,14 @@ final class EarlyResultGuard {
                 }
             } else if (commands.isUnamendedDuplicate(index)) {
                 // Only an amendment that names this fill can be its first.
-                if (isLookupOutdated && amendments.mayBeAmendedAfter(commands.getCommand(index), lookupPosition)) {
+                if ((isLookupOutdated && !commands.isSingleFill(index))
+                        || (amendments.mayBeMissedAt(lookupPosition)
+                                && amendments.mayBeAmendedAfter(commands.getCommand(index), lookupPosition))) {
                     commands.discardEarlyResult(index);
                     hasDiscardedResult = true;
                 }
-            } else if ((isLookupOutdated || !commands.isSingleFill(index)) && isRepeatedBooking(commands, index)) {
+            } else if ((isLookupOutdated || amendments.mayBeMissedAt(lookupPosition) || !commands.isSingleFill(index))
+                    && isRepeatedBooking(commands, index)) {
                 Result result = Objects.requireNonNull(commands.getResult(index));
                 if (!commands.hasOnlyFills(index)) {
                     // An earlier attempt may have applied this command after the lookups of the following ones.
@@ -52,15 +48,14 @@ final class EarlyResultGuard {
                 }
                 // A fill suffices to end a pending state, or to change the conflict of a group.
                 if (isLookupOutdated
+                        || (result.status() == Status.DUPLICATE
+                                && amendments.mayChangeReasonAfter(commands.getCommand(index), lookupPosition))
                         || result.reason() == Reason.PENDING
                         || (result.status() == Status.CONFLICT && commands.getCommand(index) instanceof Group)) {
                     commands.discardEarlyResult(index);
                     hasDiscardedResult = true;
                 }
             }
-        }
-        if (firstLoggedIndex < commands.getCommandCount()) {
-            loggedCommands.recordAdmission(entryNumber);
         }
     }
 
@@ -71,7 +66,6 @@ final class EarlyResultGuard {
 
     /** Reports that the entries through {@code entryNumber} have applied at or below {@code position}. */
     void recordDecision(long entryNumber, long position) {
-        loggedCommands.recordDecision(entryNumber, position);
         commandsOtherThanFills.recordDecision(entryNumber, position);
     }
 

@@ -6,24 +6,34 @@ import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Reversal;
-import java.util.BitSet;
+import io.ruthven.protocol.command.Trade;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A filter of the fills that this leader's latest cancels and corrections name. It has false positives only. */
+/** This leader's latest cancels, corrections and reversals, which a lookup in the applied state may have missed. */
 final class RecentAmendments {
-    private static final int HASH_BIT_COUNT = 22;
-    private static final int GENERATION_SIZE = 1 << 14;
-    private static final long UNDECIDED = Long.MAX_VALUE;
+    private static final int MAX_DECIDED_COUNT = 1 << 14;
 
-    private final UnappliedCommands unapplied = new UnappliedCommands();
-    private BitSet current = new BitSet();
-    private BitSet previous = new BitSet();
-    private int currentCount;
+    private static final class Entry {
+        final FillId originalId;
+        final long entryNumber;
 
-    /** No amendment of {@link #previous} is in a later entry, or above that position. */
-    private long previousEntryNumber;
+        /** The amendment is at or below this log position. */
+        long maxPosition = Long.MAX_VALUE;
 
-    private long previousPosition;
+        Entry(FillId originalId, long entryNumber) {
+            this.originalId = originalId;
+            this.entryNumber = entryNumber;
+        }
+    }
+
+    private final UnappliedCommands amendments = new UnappliedCommands();
+    private final UnappliedCommands reversals = new UnappliedCommands();
+    private final ArrayDeque<Entry> undecided = new ArrayDeque<>();
+    private final ArrayDeque<Entry> decided = new ArrayDeque<>();
+    private final Map<FillId, Entry> latestByOriginalId = new HashMap<>();
 
     /** No forgotten amendment is above this position. */
     private long forgottenPosition;
@@ -33,50 +43,53 @@ final class RecentAmendments {
         if (command instanceof Group group) {
             group.members().forEach(member -> addCommand(member, entryNumber));
         } else if (command instanceof Reversal) {
-            unapplied.recordAdmission(entryNumber);
+            reversals.recordAdmission(entryNumber);
         } else if (command instanceof Amendment amendment) {
-            unapplied.recordAdmission(entryNumber);
-            current.set(computeBitIndex(amendment.originalId()));
-            if (++currentCount >= GENERATION_SIZE && previousPosition != UNDECIDED) {
-                startGeneration(entryNumber);
-            }
+            amendments.recordAdmission(entryNumber);
+            Entry entry = new Entry(amendment.originalId(), entryNumber);
+            undecided.add(entry);
+            latestByOriginalId.put(entry.originalId, entry);
         }
     }
 
     /** Reports that the entries through {@code entryNumber} have applied at or below {@code position}. */
     void recordDecision(long entryNumber, long position) {
-        unapplied.recordDecision(entryNumber, position);
-        if (previousPosition == UNDECIDED && entryNumber >= previousEntryNumber) {
-            previousPosition = position;
+        amendments.recordDecision(entryNumber, position);
+        reversals.recordDecision(entryNumber, position);
+        while (!undecided.isEmpty() && undecided.element().entryNumber <= entryNumber) {
+            undecided.element().maxPosition = position;
+            decided.add(undecided.remove());
+        }
+        while (decided.size() > MAX_DECIDED_COUNT) {
+            Entry oldest = decided.remove();
+            latestByOriginalId.remove(oldest.originalId, oldest);
+            forgottenPosition = oldest.maxPosition;
         }
     }
 
     /** Returns whether any amendment or reversal is undecided, or may be above {@code position}. */
     boolean mayBeMissedAt(long position) {
-        return unapplied.mayBeMissedAt(position);
+        return amendments.mayBeMissedAt(position) || reversals.mayBeMissedAt(position);
     }
 
-    /** Returns false only for a fill that no amendment names which is undecided or above {@code position}. */
+    /** Returns whether a command that is undecided or above {@code position} may change the reason of the duplicate {@code command}. */
+    boolean mayChangeReasonAfter(@Nullable Command command, long position) {
+        if (command instanceof Group group) {
+            return group.members().stream().anyMatch(member -> mayChangeReasonAfter(member, position));
+        }
+        // A cancel may name any correction of a fill.
+        return (command instanceof Trade ? amendments : reversals).mayBeMissedAt(position);
+    }
+
+    /** Returns false only for fills that no amendment names which is undecided or above {@code position}. */
     boolean mayBeAmendedAfter(@Nullable Command command, long position) {
+        if (command instanceof Group group) {
+            return group.members().stream().anyMatch(member -> mayBeAmendedAfter(member, position));
+        }
         if (position < forgottenPosition || !(command instanceof Fill fill)) {
             return true;
         }
-        int bitIndex = computeBitIndex(fill.id());
-        return current.get(bitIndex) || previous.get(bitIndex);
-    }
-
-    private void startGeneration(long entryNumber) {
-        BitSet reused = previous;
-        reused.clear();
-        previous = current;
-        current = reused;
-        currentCount = 0;
-        forgottenPosition = previousPosition;
-        previousEntryNumber = entryNumber;
-        previousPosition = UNDECIDED;
-    }
-
-    private static int computeBitIndex(FillId id) {
-        return (id.hashCode() * 0x9E3779B9) >>> (Integer.SIZE - HASH_BIT_COUNT);
+        Entry entry = latestByOriginalId.get(fill.id());
+        return entry != null && position < entry.maxPosition;
     }
 }

@@ -88,18 +88,30 @@ final class Submission {
         return commands.getArray().length + unfilteredCommands.getArray().length;
     }
 
-    /** Runs on the sequencer. */
-    boolean hasAmendedCopy() {
-        return codec.copyFilter.getTable().hasAmendedOriginal(copies);
+    /** Tests the copies that follow the first {@code admittedCount} other commands. Runs on the sequencer. */
+    boolean hasAmendedCopy(int admittedCount) {
+        return copies.getCount() > 0
+                && codec.copyFilter.getTable().hasAmendedOriginal(copies, countAdmittedCopies(admittedCount));
     }
 
-    /** Turns the copies back into ordinary commands. Runs on the sequencer, before any batch is queued. */
-    void restoreCopies() {
-        copies.clear();
-        batches.forEach(SubmittedBatch::recordRefusal);
-        batches.clear();
-        preparedCount = 0;
+    private int countAdmittedCopies(int admittedCount) {
+        return copies.countCopiesBefore(admittedCount - 1, 0);
+    }
+
+    /**
+     * Replaces the batches from {@code batchIndex} on, which must be in no queue, by batches that also have their copies as
+     * ordinary commands. Runs on the sequencer.
+     */
+    void restoreCopies(int batchIndex) {
+        List<SubmittedBatch> replaced = batches.subList(batchIndex, batches.size());
+        preparedCount = replaced.get(0).getStartIndex();
+        replaced.forEach(SubmittedBatch::recordRefusal);
+        replaced.clear();
+        copies.truncateCopies(countAdmittedCopies(preparedCount));
         unpreparedCommands.wrap(unfilteredCommands.getArray(), 0, unfilteredCommands.getLength());
+        for (int index = 0; index < preparedCount + copies.getCount(); index++) {
+            unpreparedCommands.skip(unpreparedCommands.readVarInt(unpreparedCommands.getRemaining()));
+        }
         BatchParser parser = new BatchParser();
         while (!isPrepared()) {
             new SubmittedBatch(codec.loop).parseCommands(this, parser);

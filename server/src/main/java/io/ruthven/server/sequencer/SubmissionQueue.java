@@ -3,6 +3,7 @@ package io.ruthven.server.sequencer;
 import io.ruthven.protocol.command.CommandPermissions;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Response.Failure;
+import io.ruthven.state.StateMachine;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -75,13 +76,36 @@ final class SubmissionQueue {
         while (!waitingSubmissions.isEmpty()
                 && waitingSubmissions.element().copies.areOriginalsDequeued()) {
             Submission submission = waitingSubmissions.remove();
-            if (submission.copies.hasRefusedOriginal() || submission.hasAmendedCopy()) {
-                submission.restoreCopies();
+            if (submission.copies.hasRefusedOriginal()) {
+                submission.restoreCopies(0);
             }
             for (int index = 0; index < submission.batches.size(); index++) {
                 uncheckedBatches.add(submission.batches.get(index));
             }
         }
+    }
+
+    /**
+     * Restores the copies in the rest of the first batch's submission, and starts the lookups of its new batches. Returns false
+     * while a lookup still reads an old batch, whose buffer is reused once the submission is answered.
+     */
+    boolean tryRestoreCopies(StateMachine state) {
+        Submission submission = getFirstBatch().getSubmission();
+        if (!startedBatches.stream().allMatch(SubmittedBatch::hasCheckedRepeats)) {
+            return false;
+        }
+        int batchIndex = submission.batches.indexOf(getFirstBatch());
+        for (int index = batchIndex; index < submission.batches.size(); index++) {
+            removeFirstBatch();
+        }
+        submission.restoreCopies(batchIndex);
+        for (int index = submission.batches.size() - 1; index >= batchIndex; index--) {
+            SubmittedBatch batch = submission.batches.get(index);
+            startedBatches.addFirst(batch);
+            startedBytes += batch.length;
+            batch.checkRepeats(state);
+        }
+        return true;
     }
 
     boolean hasBatch() {

@@ -177,6 +177,10 @@ final class SubmittedBatch {
         return Objects.requireNonNull(submission);
     }
 
+    int getStartIndex() {
+        return startIndex;
+    }
+
     boolean isLikelyReplay() {
         return isLikelyReplay;
     }

@@ -77,9 +77,21 @@ class CopyFilterTest {
         findCopyPositions(encodeFills(1, 4), GATEWAY);
 
         admitCancel(5);
-        assertThat(table.hasAmendedOriginal(copies)).isFalse();
+        assertThat(table.hasAmendedOriginal(copies, 0)).isFalse();
         admitCancel(4);
-        assertThat(table.hasAmendedOriginal(copies)).isTrue();
+        assertThat(table.hasAmendedOriginal(copies, 0)).isTrue();
+        assertThat(table.hasAmendedOriginal(copies, 4)).isFalse();
+    }
+
+    @Test
+    void removedCopyStaysOutdatedAfterAnotherAmendmentOfItsSlot() {
+        findCopyPositions(encodeFills(1, 1), GATEWAY);
+
+        for (int number = 1; number < 500_000; number++) {
+            admitCancel(number);
+        }
+
+        assertThat(table.hasAmendedOriginal(copies, 0)).isTrue();
     }
 
     @Test

@@ -1,7 +1,6 @@
 package io.ruthven.server.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Adjustment;
@@ -15,7 +14,6 @@ import io.ruthven.state.prepare.BatchParser;
 import io.ruthven.state.prepare.PreparedBatch;
 import java.math.BigDecimal;
 import java.time.LocalDate;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** One connection resends the booking at position 1, while another connection's amendment of it is unapplied. */
@@ -44,7 +42,6 @@ class ConcurrentAmendmentTest {
 
     /** A follower may already have applied the cancel, and shown it to a reader. */
     @Test
-    @Tag("known-issue")
     void resendAloneIsLoggedAfterACancel() {
         admitBatch(new EarlyResultGuard(), parseCommand(new Cancel(new FillId(DATE, 1, "cancel"), FILL.id())));
         PreparedBatch resend = parseCommand(FILL);
@@ -52,9 +49,21 @@ class ConcurrentAmendmentTest {
 
         admitBatch(sender, resend);
 
-        assertThatThrownBy(() -> assertThat(resend.getResult(0)).isNull())
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining(Result.ofDuplicate(1).toString());
+        assertThat(resend.getResult(0)).isNull();
+    }
+
+    @Test
+    void resendIsNotLoggedAfterACancelThatItsLookupIncluded() {
+        EarlyResultGuard other = new EarlyResultGuard();
+        admitBatch(other, parseCommand(new Cancel(new FillId(DATE, 1, "rejected"), FILL.id())));
+        amendments.recordDecision(1, 1);
+        admitBatch(other, parseCommand(new Cancel(new FillId(DATE, 1, "cancel"), new FillId(DATE, 1, "other"))));
+        PreparedBatch resend = parseCommand(FILL);
+        resend.setEarlyDuplicate(0, 1);
+
+        admitBatch(sender, resend);
+
+        assertThat(resend.getResult(0)).isEqualTo(Result.ofDuplicate(1));
     }
 
     private void admitBatch(EarlyResultGuard connection, PreparedBatch batch) {

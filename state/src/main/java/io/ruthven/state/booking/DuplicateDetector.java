@@ -1,6 +1,7 @@
 package io.ruthven.state.booking;
 
 import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
@@ -184,8 +185,17 @@ final class DuplicateDetector {
                         .toArray(CompletableFuture<?>[]::new))
                 .thenRun(() -> {
                     context.recorder().setPreloadedRecords(preloader.getRecords());
-                    batch.setEarlyResult(
-                            commandIndex, TradeRules.explainDuplicate(context, bookings, result.position()));
+                    Result explained = TradeRules.explainDuplicate(context, bookings, result.position());
+                    if (explained.reason() == Reason.NONE && bookings.stream().allMatch(this::isUnamendedFill)) {
+                        batch.setEarlyDuplicate(commandIndex, explained.position());
+                    } else {
+                        batch.setEarlyResult(commandIndex, explained);
+                    }
                 });
+    }
+
+    private boolean isUnamendedFill(Booking booking) {
+        byte[] key = booking.id().toBytes();
+        return booking instanceof Fill && !context.recorder().mayBeAmended(key, 0, key.length);
     }
 }
