@@ -61,3 +61,6 @@ correction concerns only fills that were already amended, and those duplicates a
 a group of unamended fills as it does a single one. Test: `resendsWithoutNewFillsReportUnappliedCancelsAndOnlyThoseAreLogged`.
 
 **Cost.** About 3 MB on the leader instead of 1 MiB, by calculation. While an amendment is unapplied, the sequencer decodes each replayed fill, and replayed amendments and amended fills take a log position.
+
+The first fault check with these fixes failed with a gap of 61.7 s against the limit of 60 s, on 32 cores with a load average above 100. Its replicas reported `slow_cpu` and held elections before any fault.
+At a similar load the same seed then had gaps of 46.6 s without the fixes and 49.4 s with them. No run had a wrong result.
