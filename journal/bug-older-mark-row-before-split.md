@@ -32,10 +32,11 @@ A third model tester showed that this misdates 20:00 in New York's summer, the e
 
 | Rows at `2026-06-03T00:00:00Z` | Result | Now | Test in `ValuationTest` |
 | --- | --- | --- | --- |
-| All, with `--as-of` at that time | No mark | The mark is converted | `midnightInUtcThatEndsTheVersionsDateIsATimeUnlessItFollowsTheObservation` |
+| All, with `--as-of` at that time | No mark | The mark is converted | `midnightInUtcThatEndsTheVersionsDateIsATimeOnlyIfItEqualsTheAsOfTime` |
 | One, among the last trades of the next morning | The old mark on the new quantity: a profit of 10,000 for 0 | No mark, or a refusal | `midnightAmongOtherTimesInUtcIsATime` |
 
-Midnight is now a date only in a column whose UTC times are all midnight, and not if it falls on the version's date at or before `--as-of`.
+Midnight is now a date only in a column whose UTC times are all midnight, and not if it equals `--as-of`. The first version accepted any earlier time of the version's date,
+and a model tester's Tokyo bar of the ex-date, loaded at 22:00 in New York, was divided again. That ambiguous input now gets no mark, or a refusal.
 The tester's advice, to convert whenever the written date is after the version's, misses the second form. It would also divide tomorrow's bar a second time if a
 script's `--as-of` were a day behind.
 
@@ -43,3 +44,12 @@ script's `--as-of` were a day behind.
 A file that has only yesterday's 20:00 prices is identical to today's bars, so `--as-of` decides, as it does for a file without dates.
 
 `rowAtMidnightInUtcKeepsItsDate` fails without its fix. `rowDatesSurviveRestartsAndBases` fails if the row's date is not applied, and if it is not saved.
+
+## Other spellings of a timestamp
+
+The same tester found that with `--as-of`, a time such as `20260602-19:59:00` or `2026-06-03 01:00:00 UTC` silently got the version's date: a profit of 10,000 for 0. Only ISO 8601 was parsed
+if the value had a time. Its date now goes through the parser of all other dates (`ValuationTest.timestampInAnotherSpellingKeepsItsDate`).
+
+**Still open**: a value that this parser cannot read, such as a Unix time or `03/02/2026` without `--date-order` (`oldMarkWithAnUnreadableDateDoesNotValueTheNewUnits`). Refusing it was rejected by reasoning:
+it stops feeds that are right today, on every day or on each ex-date, and the latter misses a split that is booked afterwards.
+A file of several markets also has only the one offset of `--as-of`, and midnight UTC among times with other offsets still counts as a date.

@@ -323,11 +323,20 @@ public final class CsvField implements InputField {
     @Override
     public LocalDate getDate() {
         requireValue();
+        return parseDate(row.getCharacters(), row.getOffset(index), row.getLength(index));
+    }
+
+    /** Returns the date in the first {@code length} characters of {@link #getText}. */
+    public LocalDate getDatePrefix(int length) {
+        return parseDate(getText().toCharArray(), 0, length);
+    }
+
+    private LocalDate parseDate(char[] characters, int offset, int length) {
         if (dateParser == null) {
             dateParser = input.createDateParser(source.index());
         }
         try {
-            return dateParser.parseDate(row.getCharacters(), row.getOffset(index), row.getLength(index));
+            return dateParser.parseDate(characters, offset, length);
         } catch (IllegalArgumentException e) {
             throw createError(e);
         }

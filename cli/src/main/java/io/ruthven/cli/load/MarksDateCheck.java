@@ -13,6 +13,7 @@ import io.ruthven.protocol.command.Split;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
@@ -24,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +50,10 @@ final class MarksDateCheck {
 
     private static final Pattern DATE_IN_NAME = Pattern.compile("(?<!\\d)(\\d{4})[-_.]?(\\d\\d)[-_.]?(\\d\\d)");
 
-    private static final Pattern UTC_TIME = Pattern.compile(".*:.*(Z|\\+00(:?00)?)");
+    private static final Pattern UTC_TIME =
+            Pattern.compile("(?i).+[ T-](?<time>\\d\\d:[\\d:.]+) ?(Z|UTC|GMT|\\+00(:?00)?)");
+
+    private static final Pattern TIME_START = Pattern.compile("(?i)(, |[ T-])\\d{1,2}:\\d\\d");
 
     /** {@code date} applies if every UTC time in the column is midnight, and {@code marketDate} otherwise. */
     private record RowDate(LocalDate date, LocalDate marketDate, String location) {}
@@ -92,7 +97,7 @@ final class MarksDateCheck {
             }
             return;
         }
-        recordDate(instrumentId, date, findUtcTime(field));
+        recordDate(instrumentId, date, findUtcTime(field, date));
         LocalDate localDate = findLocalDate(field).orElse(date);
         if (latestDate == null || localDate.isAfter(latestDate)) {
             latestDate = localDate;
@@ -170,8 +175,8 @@ final class MarksDateCheck {
     }
 
     /**
-     * A time in UTC takes the market's offset from {@code asOf}. Midnight may instead be the date of a daily bar, unless it is in
-     * the evening of the version's date and not after {@code asOf}.
+     * A time in UTC takes the market's offset from {@code asOf}. Midnight may instead be the date of a daily bar, unless it equals
+     * {@code asOf}.
      */
     private void recordDate(int instrumentId, LocalDate writtenDate, @Nullable Instant utcTime) {
         LocalDate date = writtenDate;
@@ -179,7 +184,7 @@ final class MarksDateCheck {
         if (asOf != null && utcTime != null) {
             marketDate = LocalDate.ofInstant(utcTime, asOf.getOffset());
             hasUtcTimeOfDay |= !utcTime.truncatedTo(ChronoUnit.DAYS).equals(utcTime);
-            if (marketDate.equals(versionDate) && !utcTime.isAfter(asOf.toInstant())) {
+            if (utcTime.equals(asOf.toInstant())) {
                 date = marketDate;
             }
         }
@@ -192,10 +197,13 @@ final class MarksDateCheck {
         return hasUtcTimeOfDay ? row.marketDate() : row.date();
     }
 
-    private static @Nullable Instant findUtcTime(CsvField field) {
+    private static @Nullable Instant findUtcTime(CsvField field, LocalDate date) {
         try {
-            return UTC_TIME.matcher(field.getText()).matches() ? field.getInstant() : null;
-        } catch (CsvException e) {
+            Matcher matcher = UTC_TIME.matcher(field.getText());
+            return matcher.matches()
+                    ? date.atTime(LocalTime.parse(matcher.group("time"))).toInstant(ZoneOffset.UTC)
+                    : null;
+        } catch (DateTimeParseException e) {
             return null;
         }
     }
@@ -214,9 +222,9 @@ final class MarksDateCheck {
     /** Returns the date as it is written. */
     private static @Nullable LocalDate findDate(CsvField field) {
         try {
-            String text = field.getText();
-            return text.contains(":") ? LocalDate.parse(text.split("[ T]", 2)[0]) : field.getDate();
-        } catch (CsvException | DateTimeParseException e) {
+            Matcher time = TIME_START.matcher(field.getText());
+            return time.find(1) ? field.getDatePrefix(time.start()) : field.getDate();
+        } catch (CsvException e) {
             return null;
         }
     }
