@@ -70,3 +70,6 @@ Without a cluster, a file with the column `cut_status` turns the offline rule of
 | Ask every offline report with absolute changes for that statement | It is the only rule that covers a small split, since a cut and its list are written before that split exists. It stops every documented offline report on a future |
 
 **Cost.** `--splits` with a configuration takes one connection, or 5 s if the cluster is down. Without a cluster and that column, a crash still cannot be told from a split, and is `incomplete`.
+
+**Fault of that fix**, found by a model tester. The cluster's answer turned the offline rule off also for a file that lacked a split of the cut itself: 800 for 400. A later split without `cut_status` had
+always given 200. The bookings now complete the file and decide which splits the cut has (`bookingsDecideWhichSplitsOfAFileTheCutHas`).

@@ -29,6 +29,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
@@ -156,7 +157,7 @@ final class VarCommand extends BaseCommand {
         return SplitHistory.UNKNOWN;
     }
 
-    private SplitHistory addLaterSplits(SplitHistory splits, Cut cut) {
+    private SplitHistory addLaterSplits(SplitHistory splits, Cut cut) throws IOException {
         if (!clientOptions.hasConfigFile()) {
             return splits;
         }
@@ -166,7 +167,10 @@ final class VarCommand extends BaseCommand {
                     config, clientOptions.createSettings(config).withTimeout(LATER_SPLITS_TIMEOUT))) {
                 OptionalLong commonPosition = findCommonPosition(cut, client);
                 if (commonPosition.isPresent()) {
-                    return splits.withBookedAfterCut(SplitSidecar.fetchLaterSplits(client, commonPosition.getAsLong()));
+                    List<SplitHistory.Entry> laterSplits =
+                            SplitSidecar.fetchLaterSplits(client, commonPosition.getAsLong());
+                    return (splitsFile == null ? splits : splits.withBookings(findSplits(cut), laterSplits))
+                            .withBookedAfterCut(laterSplits);
                 }
                 printMessage(LATER_SPLITS_WARNING + cutFile + " is not a cut of the configured cluster");
             }

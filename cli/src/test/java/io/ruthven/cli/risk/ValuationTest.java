@@ -210,8 +210,8 @@ class ValuationTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"20:00, 0", "22:30, 0", "16:00, null"})
-    void midnightInUtcThatEndsTheVersionsDateIsATimeUnlessItFollowsTheObservation(String time, String expectedProfit) {
+    @CsvSource({"20:00, 0", "22:30, null", "16:00, null"})
+    void midnightInUtcThatEndsTheVersionsDateIsATimeOnlyIfItEqualsTheAsOfTime(String time, String expectedProfit) {
         loadCsv(
                 "marks",
                 "instrument_id,mark,timestamp\n1,100,2026-03-03T00:00:00Z\n",
@@ -297,6 +297,54 @@ class ValuationTest {
         assertThat(runReport(option).at("/firm/profit_since_eod").asString()).isEqualTo("0");
         cluster.restoreBackup(directory.resolve("before"));
         assertThat(runReport(option).toString()).contains("not a cut of the configured cluster");
+    }
+
+    @Test
+    void bookingsDecideWhichSplitsOfAFileTheCutHas() {
+        loadCsv("marks", "instrument_id,mark\n1,100\n", "--marks-version=close", "--as-of=2026-03-02T21:00:00Z");
+        cluster.runJson("cut", "create", "--output", directory.resolve("book.cut"));
+        loadSplit("2026-03-03", 2);
+        String model = "--model=" + cluster.writeCsv("model", "symbol,price_change,split_adjusted\nACME,absolute,no\n");
+        String currentSplits = "--splits=" + cluster.writeCsv("current", SPLITS_HEADER + "\n2026-03-03,1,2,1\n");
+        assertThat(runReport(model, currentSplits).at("/firm/var").doubleValue())
+                .isEqualTo(100);
+
+        for (String rows : List.of("", "2026-03-03,1,2,1", "2026-03-02,1,2,1")) {
+            String splits = "--splits=" + cluster.writeCsv("splits", SPLITS_HEADER + "\n" + rows + "\n");
+            assertThat(Double.parseDouble(getFirmFigure("var", model, splits)))
+                    .as(rows)
+                    .isEqualTo(100);
+        }
+    }
+
+    @Test
+    void timestampInAnotherSpellingKeepsItsDate() {
+        loadSplit("2026-03-03", 2);
+        for (String time : List.of(
+                "20260302-19:59:00",
+                "2026/03/02 16:00:00",
+                "02-Mar-2026 16:00",
+                "Mar 2, 2026, 4:00 PM",
+                "2026-03-03 01:00:00 UTC")) {
+            assertThat(loadMorningMark(time).assertExitStatus(2).err()).contains("the row has the date 2026-03-02");
+        }
+        for (String time :
+                List.of("20260303-07:59:00", " 2026-03-03 12:00:00.123 GMT", "07:59:00", "07:59-05:00", "T07:59")) {
+            loadMorningMark(time).assertExitStatus(0);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"03/02/2026", "1772485200"})
+    @Tag("known-issue")
+    void oldMarkWithAnUnreadableDateDoesNotValueTheNewUnits(String time) {
+        loadSplit("2026-03-03", 2);
+        loadMorningMark(time);
+
+        String profit = getFirmFigure("profit");
+        assertThatThrownBy(() -> assertThat(profit).isIn("0", "null"))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("10000");
     }
 
     @Test
@@ -588,6 +636,14 @@ class ValuationTest {
         Files.writeString(
                 directory.resolve("prices.csv"), "date,ACME\n2026-02-26,110\n2026-02-27,100\n2026-03-02,100\n");
         return "--model=" + cluster.writeCsv("model", "symbol,price_change,split_adjusted\nACME,absolute,yes\n");
+    }
+
+    private CommandResult loadMorningMark(String time) {
+        return cluster.loadCsv(
+                "marks",
+                "instrument_id,mark,timestamp\n1,100,\"" + time + "\"\n",
+                "--marks-version=last",
+                "--as-of=2026-03-03T08:00:00-05:00");
     }
 
     private void loadStockDividend(int instrumentId) {

@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,12 @@ public record SplitHistory(
             return (double) numerator / denominator;
         }
 
+        private Optional<Entry> findSameExDate(Map<Integer, List<Entry>> splitsByInstrumentId) {
+            return splitsByInstrumentId.getOrDefault(instrumentId, List.of()).stream()
+                    .filter(split -> split.exDate.equals(exDate))
+                    .findFirst();
+        }
+
         String describeSplit() {
             return "the " + numerator + "-for-" + denominator + " split of " + exDate;
         }
@@ -99,6 +106,38 @@ public record SplitHistory(
                                         entry.exDate.equals(split.exDate) && entry.getRatio() == split.getRatio()))
                         .toList();
         return new SplitHistory(isKnown, entries, unlistedIds, retiredSymbols, coversLaterPrices, unlisted);
+    }
+
+    /**
+     * Completes a user's list from the bookings, which decide the units of the cut. An instrument that has as many entries as in
+     * {@code cutSplits} gets no more, since they may correct an ex-date.
+     */
+    public SplitHistory withBookings(SplitHistory cutSplits, List<Entry> laterSplits) {
+        if (!cutSplits.isKnown) {
+            return this;
+        }
+        Map<Integer, List<Entry>> booked = cutSplits.groupByInstrumentId();
+        Map<Integer, List<Entry>> later = new SplitHistory(true, laterSplits).groupByInstrumentId();
+        List<Entry> completed = new ArrayList<>();
+        for (Entry entry : entries) {
+            boolean isInCut = entry.findSameExDate(booked)
+                    .map(Entry::isApplied)
+                    .orElseGet(() -> entry.findSameExDate(later).isEmpty());
+            completed.add(new Entry(
+                    entry.instrumentId, entry.exDate, entry.numerator, entry.denominator, entry.isApplied && isInCut));
+        }
+        Map<Integer, List<Entry>> listed = new SplitHistory(
+                        true, completed.stream().filter(Entry::isApplied).toList())
+                .groupByInstrumentId();
+        Map<Integer, List<Entry>> allListed = groupByInstrumentId();
+        cutSplits.entries.stream()
+                .filter(split -> !cutSplits.retiredSymbols.containsKey(split.instrumentId)
+                        && split.findSameExDate(allListed).isEmpty()
+                        && listed.getOrDefault(split.instrumentId, List.of()).size()
+                                < booked.getOrDefault(split.instrumentId, List.of())
+                                        .size())
+                .forEach(completed::add);
+        return new SplitHistory(isKnown, completed, unlistedIds, retiredSymbols, coversLaterPrices, bookedAfterCut);
     }
 
     /** Returns this history for the positions of {@code tradeDate}, which no later split has changed. */
