@@ -1,6 +1,7 @@
 package io.ruthven.risk.scenario;
 
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.Symbols;
 import io.ruthven.risk.scenario.InstrumentScenarios.Method;
 import io.ruthven.risk.scenario.MarketData.SeriesKey;
 import java.nio.file.Path;
@@ -180,14 +181,24 @@ final class ColumnResolver {
     }
 
     private void checkSymbolsDefined(@Nullable Path file, Collection<String> symbols, RetiredInstruments retired) {
-        Set<String> undefined = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        Map<String, List<String>> undefined = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         symbols.stream()
                 .filter(symbol -> !instrumentsBySymbol.containsKey(symbol))
-                .forEach(undefined::add);
+                .forEach(symbol -> undefined
+                        .computeIfAbsent(symbol, key -> new ArrayList<>())
+                        .add(symbol));
+        for (String symbol : instrumentsBySymbol.keySet()) {
+            for (String spelling : undefined.getOrDefault(symbol, List.of())) {
+                if (!Symbols.isSameSymbol(symbol, spelling)) {
+                    throw new MissingDataException("the symbol " + spelling + " in " + file + " differs from " + symbol
+                            + " in letter case, which can name another security; write " + symbol + ", or remove it");
+                }
+            }
+        }
         instrumentsBySymbol.keySet().forEach(undefined::remove);
         checkNamesRetired(
                 "symbols in " + file,
-                undefined,
+                undefined.keySet(),
                 symbol -> symbolsIgnoringCase.contains(symbol) || retired.containsSymbol(symbol));
     }
 

@@ -65,6 +65,27 @@ class PriceHistoryTest {
                 dateHeader + ",A," + header + "\n2024-01-01,1,10\n2024-01-02,1,9\n2024-01-03,1,9\n", null, -1, 0);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void overrideThatDiffersInSignificantLetterCaseIsRefused(boolean isModel) throws IOException {
+        book.addRow(1, book.addStock("CLc1", "18"), "1", "0");
+        String prices = "date,A,CLc1\n2024-01-01,1,20\n2024-01-02,1,18\n2024-01-03,1,18\n";
+        assertScenarios(prices, "symbol,price_change\nclc1,absolute\n", -2, 0);
+        Path override = Files.writeString(
+                directory.resolve("override.csv"),
+                isModel ? "symbol,price_change\nCLC1,absolute\n" : "date,CLC1\n2024-01-02,-5\n2024-01-03,0\n");
+        MarketData marketData = new MarketData(new MarketDataFiles(
+                directory.resolve("prices.csv"),
+                isModel ? override : null,
+                isModel ? null : override,
+                2,
+                CsvOptions.DEFAULT));
+
+        assertThatThrownBy(
+                        () -> RiskCalculator.computeReport(book.renderCut(), splits, marketData, RiskSettings.DEFAULT))
+                .hasMessageContainingAll("override.csv", "CLC1", "CLc1");
+    }
+
     @Test
     void convertsPricesBeforeASplitOnlyOnce() throws IOException {
         splits = new SplitHistory(true, List.of(new SplitHistory.Entry(1, EX_DATE, 2, 1)));
