@@ -22,6 +22,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -222,6 +223,21 @@ class BrokerFileTest {
     void refusesWhatItCouldMisread(String lines, String options, String expectedMessage) {
         assertThat(loadFills(lines, options).assertExitStatus(2).err()).contains(expectedMessage);
         assertThat(readRows()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @Tag("known-issue")
+    @CsvSource(delimiter = '|', textBlock = """
+            fill_id,symbol,qty,price,Symbol Suffix / a,ACME,-4,1,+ | 1 -4 4
+            fill_id,symbol,qty,price,Security Type / a,ACME,-4,1,Equity Option | 1 -4 4
+            fill_id,symbol,qty,price,Fee, / a,ACME,1,3, / b,ACME,-4,1,3, | 1 -3 1
+            """)
+    void refusesOtherQualifiersAndShortRows(String lines, String wrongRows) {
+        loadFills(lines, null);
+
+        assertThatThrownBy(() -> assertThat(readRows()).isEmpty())
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining(wrongRows);
     }
 
     @Test
