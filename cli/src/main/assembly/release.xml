@@ -15,7 +15,6 @@
         <include>bin/jvm/*</include>
         <include>deploy/**</include>
         <include>docs/**</include>
-        <include>journal/**</include>
         <!-- The specifications that the docs link to. -->
         <include>http/src/main/resources/**/openapi.yaml</include>
         <include>protocol/src/main/java/**/CommandType.java</include>

@@ -3,7 +3,7 @@ package io.ruthven.consensus;
 /**
  * The silence after which a follower suspects its leader. It is the configured election timeout, but rises to the
  * quorum timeout while stalls are likely: after a start-up with a stall, and while both this voter and its leader
- * observe repeated stalls or compete for their CPUs. The constants are derived in journal/failure-detection.md.
+ * observe repeated stalls or compete for their CPUs. The constants are derived in journal/design/failure-detection.md.
  */
 final class ElectionTimeout {
     /** If this voter stalled while it loaded its classes, a leader that started at the same time will too. */

@@ -20,7 +20,7 @@ public record RaftSettings(
         int maxAppendBytes,
         int maxInFlightBytes) {
 
-    /** The reasons for these values are in journal/failure-detection.md. */
+    /** The reasons for these values are in journal/design/failure-detection.md. */
     public static final RaftSettings DEFAULT = new RaftSettings(
             MILLISECONDS.toNanos(20),
             MILLISECONDS.toNanos(140),

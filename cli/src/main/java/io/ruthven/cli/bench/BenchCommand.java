@@ -42,7 +42,7 @@ public final class BenchCommand extends BenchmarkCommand {
     @Option(names = "--keep", description = "Keep the temporary cluster's logs and data.")
     private boolean keepsFiles;
 
-    /** Saves the download of each cut, but costs the stream's bandwidth and CPU. See journal/live-book.md. */
+    /** Saves the download of each cut, but costs the stream's bandwidth and CPU. See journal/design/live-book.md. */
     @Option(names = "--live-book", description = "Follow the change stream and render each cut from a live book.")
     private boolean usesLiveBook;
 

@@ -17,7 +17,7 @@ import javax.net.ssl.TrustManagerFactory;
 
 /**
  * Engines whose handshake and records are BoringSSL's, while the JDK still verifies certificates and host names. This is
- * the only class that refers to Netty, which is an optional dependency. See journal/tls-engine.md.
+ * the only class that refers to Netty, which is an optional dependency. See journal/design/tls-engine.md.
  */
 final class BoringSslEngineFactory implements TlsEngineFactory {
     private final SslContext clientContext;

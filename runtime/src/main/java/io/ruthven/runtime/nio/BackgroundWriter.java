@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.util.concurrent.Executor;
 
 /**
- * Passes the large writes of one unencrypted socket to a worker; see journal/session-copies.md. The event loop writes
- * whatever the worker leaves, and so is the one that sees a full or failed socket.
+ * Passes the large writes of one unencrypted socket to a worker; see journal/design/session-copies.md. The event loop
+ * writes whatever the worker leaves, and so is the one that sees a full or failed socket.
  */
 final class BackgroundWriter implements Runnable {
     /** A smaller write takes less time than waking the worker. */

@@ -7,7 +7,7 @@ import java.util.function.Function;
 
 /**
  * Renders the live state a few times after a start, and discards the results. The first cut then finds the renderer
- * compiled for this book, the reference data encoded and the memory touched. See journal/first-cut.md.
+ * compiled for this book, the reference data encoded and the memory touched. See journal/design/first-cut.md.
  */
 final class RenderWarmUp {
     /** A shorter log has too few rows for a render to be slow. */

@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
 /**
  * Gives a collector without generations the effects of a fixed young generation. Left alone, it would allocate through
  * the whole heap before its first cycle: every page would become resident, and the heap's usage would say nothing about
- * the state's size. See journal/concurrent-collector.md.
+ * the state's size. See journal/design/concurrent-collector.md.
  */
 final class CollectionTrigger {
     static final long MAX_GARBAGE_BYTES = 512 << 20;

@@ -16,7 +16,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Shortens the log's syncs on a virtio disk with one queue, where each write and each flush otherwise wakes two halted
  * virtual CPUs. The log writer moves to the CPU that receives the disk's interrupts, and a follower under load keeps
- * that CPU from halting. A leader does not, because its sync overlaps the round trip. See journal/fill-latency.md.
+ * that CPU from halting. A leader does not, because its sync overlaps the round trip. See
+ * journal/design/fill-latency.md.
  *
  * <p>A failure costs only latency, so it is logged and ignored.
  */

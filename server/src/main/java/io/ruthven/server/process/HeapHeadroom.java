@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps the memory resident that the heap grows into next; the collector fills it from its start. A page fault
  * would otherwise happen in a collection or under the allocation lock, where it stops every thread for up to 10 ms. A fault
- * inside {@code madvise} stops only the caller. See journal/large-books.md.
+ * inside {@code madvise} stops only the caller. See journal/design/large-books.md.
  */
 final class HeapHeadroom {
     static final long HEADROOM_BYTES = 128 << 20;

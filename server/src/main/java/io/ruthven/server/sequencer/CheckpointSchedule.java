@@ -4,7 +4,7 @@ import io.ruthven.server.settings.SequencerSettings;
 
 /**
  * Decides when a checkpoint is due. The settings give the longest interval. While checkpoints cost little, they come
- * earlier, so that a restart has less to replay; see journal/restart-time.md.
+ * earlier, so that a restart has less to replay; see journal/design/restart-time.md.
  */
 final class CheckpointSchedule {
     private static final long MIN_EARLY_COMMAND_COUNT = 2_000_000;

@@ -7,7 +7,7 @@ import java.util.stream.Collectors;
 
 /**
  * The time that a leader gives its entries, which a minority of wrong clocks cannot move. It never waits: while no
- * majority agrees, the last agreed time advances with the monotonic clock. See journal/log-time.md.
+ * majority agrees, the last agreed time advances with the monotonic clock. See journal/design/log-time.md.
  */
 final class ClusterClock {
     /** Clocks that differ by at most this much agree. It includes the delay of a sample. */

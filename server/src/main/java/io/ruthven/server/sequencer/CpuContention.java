@@ -2,7 +2,7 @@ package io.ruthven.server.sequencer;
 
 /**
  * Detects that the sequencer often waits for a core. Such a machine has rare long stalls, which its short ones predict;
- * see journal/failover-across-machines.md.
+ * see journal/design/failover-across-machines.md.
  */
 final class CpuContention {
     /** Above the rounding of a blocking loop's timer, and below a time slice of the scheduler. */

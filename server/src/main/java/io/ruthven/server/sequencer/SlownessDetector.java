@@ -7,7 +7,7 @@ import java.util.Arrays;
 
 /**
  * Measures how long this voter's work waits for its disk, its CPU and its links. It samples log indexes on a timer, so
- * the fill path pays nothing. The constants are explained in journal/slow-replicas.md.
+ * the fill path pays nothing. The constants are explained in journal/design/slow-replicas.md.
  */
 final class SlownessDetector {
     private static final long WINDOW_NS = 100_000_000;

@@ -2,7 +2,7 @@ package io.ruthven.server.settings;
 
 import io.ruthven.runtime.Platform;
 
-/** How a replica assigns its event loops to threads. It is fixed at start-up; see journal/threading-modes.md. */
+/** How a replica assigns its event loops to threads. It is fixed at start-up; see journal/design/threading-modes.md. */
 enum ThreadingMode {
     /** The sequencer's thread also serves the sessions, and blocks between events. */
     SHARED,

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Makes the JVM load, link and compile the code of an election and of a leader, which a follower would otherwise first
  * run in the interpreter during a failover. It repeatedly stops the leader of a temporary in-memory cluster under load.
- * The measurements are in journal/failover.md.
+ * The measurements are in journal/design/failover.md.
  */
 public final class WarmUp {
     /** Starts the name of every thread of the temporary cluster, so that its log events can be filtered out. */
