@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.ruthven</groupId>
   <artifactId>ruthven</artifactId>
-  <version>0.2.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>A replicated position keeper</description>
   <licenses>
@@ -17,6 +17,7 @@
     <module>protocol</module>
     <module>consensus</module>
     <module>storage</module>
+    <module>rows</module>
     <module>state</module>
     <module>history</module>
     <module>client</module>

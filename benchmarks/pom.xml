@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.ruthven</groupId>
   <artifactId>ruthven-benchmarks</artifactId>
-  <version>0.2.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>Builds the peers together with the product, whose own build does not include them</description>
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.ruthven</groupId>
     <artifactId>ruthven</artifactId>
-    <version>0.2.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>ruthven-client</artifactId>
   <description>The Java client</description>

@@ -4,15 +4,15 @@
   <parent>
     <groupId>io.ruthven</groupId>
     <artifactId>ruthven</artifactId>
-    <version>0.2.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>ruthven-state</artifactId>
-  <description>The deterministic state machine, position shards and cut rendering</description>
+  <description>The deterministic state machine</description>
 
   <dependencies>
     <dependency>
       <groupId>io.ruthven</groupId>
-      <artifactId>ruthven-protocol</artifactId>
+      <artifactId>ruthven-rows</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

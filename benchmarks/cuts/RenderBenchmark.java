@@ -3,13 +3,13 @@ import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.cut.PartPool;
 import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.cut.RowCodec;
+import io.ruthven.rows.cut.CutRenderer;
+import io.ruthven.rows.cut.RenderedCut;
+import io.ruthven.rows.position.PositionSettings;
+import io.ruthven.rows.position.PositionSnapshot;
+import io.ruthven.rows.position.PositionStore;
 import io.ruthven.runtime.Platform;
 import io.ruthven.runtime.nio.NioPlatform;
-import io.ruthven.state.cut.CutRenderer;
-import io.ruthven.state.cut.RenderedCut;
-import io.ruthven.state.position.PositionSettings;
-import io.ruthven.state.position.PositionSnapshot;
-import io.ruthven.state.position.PositionStore;
 import java.util.concurrent.Executor;
 
 /** Measures the position table and the stages of a cut for several shard counts. */

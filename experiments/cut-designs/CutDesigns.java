@@ -1,7 +1,7 @@
 import io.ruthven.protocol.cut.RowBatch;
+import io.ruthven.rows.position.PositionSettings;
 import io.ruthven.runtime.Platform;
 import io.ruthven.runtime.nio.NioPlatform;
-import io.ruthven.state.position.PositionSettings;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;

@@ -1,7 +1,7 @@
 import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.cut.RowCodec;
-import io.ruthven.state.position.PositionSnapshot;
-import io.ruthven.state.position.PositionStore;
+import io.ruthven.rows.position.PositionSnapshot;
+import io.ruthven.rows.position.PositionStore;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;

@@ -49,7 +49,7 @@ class ArchitectureTest {
             "storage.file.DiskFile");
 
     private static final DescribedPredicate<JavaClass> ARE_SIMULATED = resideInAnyPackage(
-                    formatPackages("protocol consensus storage state history client server"))
+                    formatPackages("protocol consensus storage rows state history client server"))
             .and(resideOutsideOfPackages("..server.warmup"))
             .and(describe(
                     "are not adapters",
@@ -74,17 +74,18 @@ class ArchitectureTest {
         "csv, protocol",
         "consensus, protocol",
         "storage, protocol runtime consensus",
-        "state, protocol",
-        "history, protocol runtime state storage",
+        "rows, protocol",
+        "state, protocol rows",
+        "history, protocol runtime rows state storage",
         "client, protocol runtime",
-        "server, protocol runtime consensus storage state history client",
+        "server, protocol runtime consensus storage rows state history client",
         "http, protocol runtime consensus client server csv",
         "export, protocol csv",
         "risk, protocol csv export",
         "eod, protocol runtime client csv export risk",
         "fix, protocol runtime client csv",
         "loadgen, protocol runtime client",
-        "cli, protocol runtime storage state client server http csv export risk eod fix loadgen"
+        "cli, protocol runtime storage rows state client server http csv export risk eod fix loadgen"
     })
     void moduleUsesOnlyItsListedModules(String module, String allowedModules) {
         String[] allowedPackages = formatPackages(module + " " + allowedModules);
@@ -101,7 +102,7 @@ class ArchitectureTest {
     void consensusAndStateUseNoFilesSocketsThreadsOrRandomness() {
         noClasses()
                 .that()
-                .resideInAnyPackage("io.ruthven.consensus..", "io.ruthven.state..")
+                .resideInAnyPackage("io.ruthven.consensus..", "io.ruthven.rows..", "io.ruthven.state..")
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage("java.net..", "java.nio.file..", "java.nio.channels..")
@@ -146,7 +147,7 @@ class ArchitectureTest {
                 .resideOutsideOfPackages("..cli.backup", "..cli.cluster", "..cli.local", "..cli.security")
                 .should()
                 // The load generator runs with the JVM options of a replica, which need this class.
-                .dependOnClassesThat(resideInAnyPackage(formatPackages("server history state storage consensus"))
+                .dependOnClassesThat(resideInAnyPackage(formatPackages("server history state rows storage consensus"))
                         .and(DescribedPredicate.not(JavaClass.Predicates.simpleName("HeapTuning"))))
                 .check(CLASSES);
     }

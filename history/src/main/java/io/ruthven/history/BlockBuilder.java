@@ -3,7 +3,7 @@ package io.ruthven.history;
 import static io.ruthven.storage.sealed.Blocks.PAYLOAD_BYTES;
 
 import io.ruthven.protocol.Bytes;
-import io.ruthven.state.collection.Prefetch;
+import io.ruthven.rows.collection.Prefetch;
 import io.ruthven.state.history.RecordBatch;
 
 /** Encodes records into one block, in the format of docs/history.md. {@link BlockParser} is its inverse. */

@@ -2,7 +2,7 @@ package io.ruthven.history;
 
 import static io.ruthven.storage.sealed.Blocks.PAYLOAD_BYTES;
 
-import io.ruthven.state.collection.Prefetch;
+import io.ruthven.rows.collection.Prefetch;
 import io.ruthven.state.history.HistoryRecord;
 import org.jspecify.annotations.Nullable;
 

@@ -28,7 +28,7 @@ import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.server.process.ReplicaProcess;
 import io.ruthven.server.security.Acceptor;
-import io.ruthven.server.sequencer.ClockStatus;
+import io.ruthven.server.sequencer.health.ClockStatus;
 import io.ruthven.server.store.StorageStatus;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package io.ruthven.http;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.LogEntry;
 import io.ruthven.protocol.command.Status;
-import io.ruthven.server.sequencer.ReplicaListener;
+import io.ruthven.server.sequencer.context.ReplicaListener;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.List;

@@ -13,11 +13,12 @@ import io.ruthven.server.security.Acceptor;
 import io.ruthven.server.security.ClusterMembership;
 import io.ruthven.server.security.Principal;
 import io.ruthven.server.security.PrincipalRegistry;
-import io.ruthven.server.sequencer.ClockStatus;
-import io.ruthven.server.sequencer.HeapBudget;
-import io.ruthven.server.sequencer.ReplicaActivity;
-import io.ruthven.server.sequencer.ReplicaListener;
 import io.ruthven.server.sequencer.Sequencer;
+import io.ruthven.server.sequencer.apply.HeapBudget;
+import io.ruthven.server.sequencer.context.ReplicaActivity;
+import io.ruthven.server.sequencer.context.ReplicaListener;
+import io.ruthven.server.sequencer.context.SequencerEnvironment;
+import io.ruthven.server.sequencer.health.ClockStatus;
 import io.ruthven.server.session.SessionLoop;
 import io.ruthven.server.settings.ReplicaSettings;
 import io.ruthven.server.settings.ThreadSettings;
@@ -98,7 +99,7 @@ public final class Replica {
         List<FileSource> fileSources = isLearner
                 ? List.of(new UpstreamFileSource(this::getSourceId, connector))
                 : peerIds.stream().map(connector).toList();
-        sequencer = new Sequencer(new Sequencer.Environment(
+        sequencer = new Sequencer(new SequencerEnvironment(
                 replicaId,
                 config,
                 settings,

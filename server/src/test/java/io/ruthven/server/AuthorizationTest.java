@@ -30,7 +30,7 @@ import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.server.security.Principal;
 import io.ruthven.server.security.Role;
-import io.ruthven.server.sequencer.ReplicaListener;
+import io.ruthven.server.sequencer.context.ReplicaListener;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;

@@ -14,7 +14,7 @@ import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.wire.PositionRow;
-import io.ruthven.server.sequencer.ReplicaListener;
+import io.ruthven.server.sequencer.context.ReplicaListener;
 import io.ruthven.server.settings.ReplicaSettings;
 import io.ruthven.server.settings.ThreadSettings;
 import io.ruthven.state.StateMachine;

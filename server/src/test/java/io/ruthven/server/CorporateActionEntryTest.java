@@ -9,7 +9,7 @@ import io.ruthven.protocol.command.Expiry;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Split;
-import io.ruthven.server.sequencer.ReplicaListener;
+import io.ruthven.server.sequencer.context.ReplicaListener;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Set;

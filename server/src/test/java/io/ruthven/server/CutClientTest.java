@@ -15,7 +15,7 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.RowCursor;
-import io.ruthven.server.sequencer.ReplicaListener;
+import io.ruthven.server.sequencer.context.ReplicaListener;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Set;

@@ -18,7 +18,7 @@ import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
-import io.ruthven.server.sequencer.ReplicaListener;
+import io.ruthven.server.sequencer.context.ReplicaListener;
 import io.ruthven.storage.file.MemoryDirectory;
 import java.util.List;
 import java.util.UUID;

@@ -26,7 +26,7 @@ import io.ruthven.server.security.Principal;
 import io.ruthven.server.security.PrincipalRegistry;
 import io.ruthven.server.security.Role;
 import io.ruthven.server.security.SourceSet;
-import io.ruthven.server.sequencer.ReplicaListener;
+import io.ruthven.server.sequencer.context.ReplicaListener;
 import io.ruthven.server.settings.ReplicaSettings;
 import io.ruthven.storage.file.MemoryDirectory;
 import java.math.BigDecimal;

@@ -14,7 +14,7 @@ import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.history.RowChange;
-import io.ruthven.server.sequencer.ReplicaListener;
+import io.ruthven.server.sequencer.context.ReplicaListener;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;

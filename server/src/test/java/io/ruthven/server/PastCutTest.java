@@ -9,7 +9,7 @@ import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.ReleaseCut;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.history.HistoryEntry;
-import io.ruthven.server.sequencer.ReplicaListener;
+import io.ruthven.server.sequencer.context.ReplicaListener;
 import io.ruthven.server.settings.ReplicaSettings;
 import java.time.Instant;
 import java.util.List;

@@ -8,7 +8,7 @@ import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Result;
-import io.ruthven.server.sequencer.ReplicaListener;
+import io.ruthven.server.sequencer.context.ReplicaListener;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.prepare.PreparedBatch;
 import java.math.BigDecimal;

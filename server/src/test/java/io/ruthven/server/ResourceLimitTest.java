@@ -25,7 +25,7 @@ import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.server.cut.CutSettings;
-import io.ruthven.server.sequencer.ReplicaListener;
+import io.ruthven.server.sequencer.context.ReplicaListener;
 import io.ruthven.storage.file.MemoryDirectory;
 import java.math.BigDecimal;
 import java.time.LocalDate;

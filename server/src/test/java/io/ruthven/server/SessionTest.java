@@ -22,7 +22,7 @@ import io.ruthven.protocol.wire.ReadBarrier;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Watermark;
-import io.ruthven.server.sequencer.ReplicaListener;
+import io.ruthven.server.sequencer.context.ReplicaListener;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;

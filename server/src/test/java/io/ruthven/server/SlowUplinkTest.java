@@ -7,7 +7,7 @@ import io.ruthven.protocol.handshake.Purpose;
 import io.ruthven.protocol.handshake.Token;
 import io.ruthven.protocol.wire.Frame;
 import io.ruthven.protocol.wire.Response;
-import io.ruthven.server.sequencer.ReplicaListener;
+import io.ruthven.server.sequencer.context.ReplicaListener;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;

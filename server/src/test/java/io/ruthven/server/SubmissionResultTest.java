@@ -19,7 +19,7 @@ import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.server.security.Principal;
-import io.ruthven.server.sequencer.ReplicaListener;
+import io.ruthven.server.sequencer.context.ReplicaListener;
 import java.math.BigDecimal;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;

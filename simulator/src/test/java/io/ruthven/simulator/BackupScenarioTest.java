@@ -26,7 +26,7 @@ import io.ruthven.server.backup.OfflineBackup;
 import io.ruthven.server.security.Principal;
 import io.ruthven.server.security.PrincipalRegistry;
 import io.ruthven.server.security.Role;
-import io.ruthven.server.sequencer.ReplicaListener;
+import io.ruthven.server.sequencer.context.ReplicaListener;
 import io.ruthven.server.settings.ReplicaSettings;
 import io.ruthven.server.store.Backup;
 import io.ruthven.server.store.BackupDownload;

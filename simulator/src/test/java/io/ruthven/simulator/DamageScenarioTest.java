@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.Group;
-import io.ruthven.server.sequencer.DivergenceException;
+import io.ruthven.server.sequencer.apply.DivergenceException;
 import io.ruthven.simulator.workload.CommandGenerator;
 import io.ruthven.storage.file.DataFile;
 import io.ruthven.storage.file.IoPacer;

@@ -10,7 +10,7 @@ import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.wire.Query;
-import io.ruthven.server.sequencer.HeapBudget;
+import io.ruthven.server.sequencer.apply.HeapBudget;
 import io.ruthven.simulator.cluster.SimulatedClient;
 import io.ruthven.simulator.cluster.SimulatedReplica;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package io.ruthven.state;
 
 import io.ruthven.protocol.command.RestoreMarks;
-import io.ruthven.state.cut.CutSource;
+import io.ruthven.rows.cut.CutSource;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryCursor;
 import io.ruthven.state.prepare.RecordedBatch;

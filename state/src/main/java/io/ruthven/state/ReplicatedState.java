@@ -4,12 +4,12 @@ import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.EndOfDay;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.SourceStatistics;
-import io.ruthven.state.booking.HistoryRecorder;
+import io.ruthven.rows.cut.CutSource;
+import io.ruthven.rows.position.PositionStore;
 import io.ruthven.state.booking.Ledger;
+import io.ruthven.state.booking.context.HistoryRecorder;
 import io.ruthven.state.catalog.Catalogs;
-import io.ruthven.state.cut.CutSource;
 import io.ruthven.state.history.FillHistory;
-import io.ruthven.state.position.PositionStore;
 import java.time.LocalDate;
 import java.util.List;
 

@@ -1,7 +1,7 @@
 package io.ruthven.state;
 
 import io.ruthven.protocol.command.ChecksumReport;
-import io.ruthven.state.cut.CutSource;
+import io.ruthven.rows.cut.CutSource;
 
 /** Receives the state machine's events on the sequencer, after the command that caused them is in the history. */
 public interface StateListener {

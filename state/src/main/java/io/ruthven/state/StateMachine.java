@@ -17,6 +17,7 @@ import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.ResultSink;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.command.Status;
+import io.ruthven.rows.position.PositionStore;
 import io.ruthven.state.booking.Ledger;
 import io.ruthven.state.catalog.CatalogReads;
 import io.ruthven.state.catalog.Catalogs;
@@ -30,7 +31,6 @@ import io.ruthven.state.catalog.StoredCatalog;
 import io.ruthven.state.client.ClientCatalog;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistorySegment;
-import io.ruthven.state.position.PositionStore;
 import io.ruthven.state.prepare.BatchParser;
 import io.ruthven.state.prepare.FillResolver;
 import io.ruthven.state.prepare.PreparedBatch;
@@ -55,7 +55,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StateMachine {
     /** The newest version of the rules and formats. It takes effect once a {@link Genesis} logs it. */
-    public static final int VERSION = 3;
+    public static final int VERSION = 4;
 
     /** Attaching this many pending amendments takes some tens of milliseconds, after which the host should send its heartbeats. */
     public static final int ATTACHMENTS_PER_ENTRY = 1000;

@@ -19,7 +19,7 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.history.HistoryEntry;
-import io.ruthven.state.booking.HistoryRecorder;
+import io.ruthven.state.booking.context.HistoryRecorder;
 import io.ruthven.state.history.HistoryCursor;
 import io.ruthven.state.history.PrincipalExpander;
 import java.math.BigDecimal;

@@ -18,7 +18,7 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Retirement;
 import io.ruthven.protocol.command.Status;
-import io.ruthven.state.booking.UnknownResultException;
+import io.ruthven.state.legacy.UnknownResultException;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;

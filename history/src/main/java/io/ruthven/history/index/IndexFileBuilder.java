@@ -1,6 +1,6 @@
 package io.ruthven.history.index;
 
-import io.ruthven.state.collection.Prefetch;
+import io.ruthven.rows.collection.Prefetch;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.IoPacer;
 import java.util.Queue;

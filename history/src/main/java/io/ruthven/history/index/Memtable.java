@@ -1,6 +1,6 @@
 package io.ruthven.history.index;
 
-import io.ruthven.state.collection.Prefetch;
+import io.ruthven.rows.collection.Prefetch;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package io.ruthven.server.cut;
 
 import io.ruthven.protocol.cut.CutManifest;
-import io.ruthven.state.cut.RenderedCut;
+import io.ruthven.rows.cut.RenderedCut;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

@@ -4,7 +4,7 @@ import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.cut.CutHeader;
 import io.ruthven.protocol.wire.RequestFailedException;
-import io.ruthven.state.cut.CutSource;
+import io.ruthven.rows.cut.CutSource;
 import java.util.Collection;
 import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.ruthven.server.cut;
 
-import io.ruthven.state.cut.CutSource;
-import io.ruthven.state.cut.RenderedCut;
+import io.ruthven.rows.cut.CutSource;
+import io.ruthven.rows.cut.RenderedCut;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 

@@ -5,7 +5,7 @@ import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.state.StateMachine;
-import io.ruthven.state.booking.HistoryRecorder;
+import io.ruthven.state.booking.context.HistoryRecorder;
 import io.ruthven.state.catalog.LogState.TimeReset;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryCursor;

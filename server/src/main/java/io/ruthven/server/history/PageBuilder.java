@@ -9,7 +9,7 @@ import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.HistoryFilter;
 import io.ruthven.protocol.history.HistoryPage;
 import io.ruthven.protocol.history.RecordKind;
-import io.ruthven.state.booking.HistoryRecorder;
+import io.ruthven.state.booking.context.HistoryRecorder;
 import io.ruthven.state.history.HistoryRecord;
 
 /** Filters records into one page of bounded size and scan time. It allocates nothing for a fill. */

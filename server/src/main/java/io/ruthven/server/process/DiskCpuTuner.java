@@ -1,6 +1,6 @@
 package io.ruthven.server.process;
 
-import io.ruthven.server.sequencer.ReplicaActivity;
+import io.ruthven.server.sequencer.context.ReplicaActivity;
 import io.ruthven.storage.log.LogExecutors;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -4,7 +4,7 @@ import io.ruthven.protocol.Slabs;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
 import io.ruthven.server.Replica;
-import io.ruthven.server.sequencer.HeapBudget;
+import io.ruthven.server.sequencer.apply.HeapBudget;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;

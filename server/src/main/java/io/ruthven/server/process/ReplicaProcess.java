@@ -8,7 +8,7 @@ import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.runtime.Platform;
 import io.ruthven.server.Replica;
 import io.ruthven.server.security.PrincipalFile;
-import io.ruthven.server.sequencer.ReplicaListener;
+import io.ruthven.server.sequencer.context.ReplicaListener;
 import io.ruthven.server.settings.ReplicaSettings;
 import io.ruthven.server.warmup.WarmUp;
 import io.ruthven.storage.file.DataDirectory;

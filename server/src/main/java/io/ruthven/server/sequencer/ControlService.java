@@ -8,6 +8,9 @@ import io.ruthven.protocol.wire.IntakeStatus;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
+import io.ruthven.server.sequencer.admission.InternalCommandProposer;
+import io.ruthven.server.sequencer.admission.ResendTracker;
+import io.ruthven.server.sequencer.apply.Applier;
 import io.ruthven.server.store.StateStore;
 import io.ruthven.state.catalog.SourceCatalog;
 import java.time.LocalDate;
@@ -20,6 +23,7 @@ import java.util.stream.Stream;
 record ControlService(
         ReplicatedLog raft,
         Applier applier,
+        ResendTracker resendTracker,
         InternalCommandProposer internalCommands,
         StateStore store,
         ReplicaRole role) {
@@ -32,13 +36,12 @@ record ControlService(
 
     private IntakeStatus getIntakeStatus() {
         long maxHeapBytes = Runtime.getRuntime().maxMemory();
-        ResendTracker tracker = applier.getProposals().getResends();
         if (!applier.isLoaded()) {
-            return new IntakeStatus(maxHeapBytes, tracker.listResends(LocalDate.EPOCH), List.of());
+            return new IntakeStatus(maxHeapBytes, resendTracker.listResends(LocalDate.EPOCH), List.of());
         }
         SourceCatalog sources = applier.getState().getSources();
         List<Resend> resends = new ArrayList<>(sources.getResends());
-        resends.addAll(tracker.listResends(applier.getState().getSummary().firstOpenDate()));
+        resends.addAll(resendTracker.listResends(applier.getState().getSummary().firstOpenDate()));
         return new IntakeStatus(maxHeapBytes, resends, sources.getKnownSources());
     }
 

@@ -9,6 +9,11 @@ import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.runtime.Clock;
 import io.ruthven.server.learner.LearnerNode;
+import io.ruthven.server.sequencer.admission.InternalCommandProposer;
+import io.ruthven.server.sequencer.context.SequencerEnvironment;
+import io.ruthven.server.sequencer.health.LinkStatus;
+import io.ruthven.server.sequencer.health.ResourcePressure;
+import io.ruthven.server.sequencer.peer.PeerLink;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -29,7 +34,7 @@ final class LearnerRole implements ReplicaRole {
     private final Supplier<ResourcePressure> pressure;
     private long nextHealthNs;
 
-    LearnerRole(Sequencer.Environment environment, LearnerNode learner, Supplier<ResourcePressure> pressure) {
+    LearnerRole(SequencerEnvironment environment, LearnerNode learner, Supplier<ResourcePressure> pressure) {
         this.learner = learner;
         this.pressure = pressure;
         replicaId = environment.replicaId();

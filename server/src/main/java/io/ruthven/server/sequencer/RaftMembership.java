@@ -3,17 +3,18 @@ package io.ruthven.server.sequencer;
 import io.ruthven.consensus.RaftNode;
 import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.server.security.ClusterMembership;
+import io.ruthven.server.sequencer.context.SequencerEnvironment;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Publishes Raft's cluster ID to other threads. */
 final class RaftMembership implements ClusterMembership {
-    private final Sequencer.Environment environment;
+    private final SequencerEnvironment environment;
     private final ReplicatedLog raft;
     private volatile @Nullable UUID clusterId;
     private volatile @Nullable UUID finalClusterId;
 
-    RaftMembership(Sequencer.Environment environment, ReplicatedLog raft) {
+    RaftMembership(SequencerEnvironment environment, ReplicatedLog raft) {
         this.environment = environment;
         this.raft = raft;
         publishClusterId();

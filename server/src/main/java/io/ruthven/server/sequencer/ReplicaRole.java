@@ -5,6 +5,8 @@ import io.ruthven.protocol.wire.ClusterHealth;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
+import io.ruthven.server.sequencer.admission.InternalCommandProposer;
+import io.ruthven.server.sequencer.peer.PeerLink;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

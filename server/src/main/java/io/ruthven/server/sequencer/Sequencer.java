@@ -1,7 +1,5 @@
 package io.ruthven.server.sequencer;
 
-import io.ruthven.client.config.ClusterConfig;
-import io.ruthven.client.transport.Dialer;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.RaftHost;
@@ -17,6 +15,7 @@ import io.ruthven.protocol.wire.Responder;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.Response.LeaderNotice;
+import io.ruthven.rows.cut.CutSource;
 import io.ruthven.runtime.Clock;
 import io.ruthven.runtime.Connection;
 import io.ruthven.runtime.ConnectionHandler;
@@ -24,10 +23,27 @@ import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
 import io.ruthven.server.cut.CutService;
 import io.ruthven.server.history.HistoryService;
-import io.ruthven.server.learner.LearnerEnvironment;
 import io.ruthven.server.learner.LearnerNode;
 import io.ruthven.server.learner.LogFeed;
 import io.ruthven.server.security.ClusterMembership;
+import io.ruthven.server.sequencer.admission.Admission;
+import io.ruthven.server.sequencer.admission.InternalCommandProposer;
+import io.ruthven.server.sequencer.admission.MarksRestorer;
+import io.ruthven.server.sequencer.admission.Proposals;
+import io.ruthven.server.sequencer.admission.SubmissionCodec;
+import io.ruthven.server.sequencer.admission.SubmittedBatch;
+import io.ruthven.server.sequencer.apply.Applier;
+import io.ruthven.server.sequencer.apply.ChecksumAudit;
+import io.ruthven.server.sequencer.apply.EntryPreparer;
+import io.ruthven.server.sequencer.apply.GrowthThrottle;
+import io.ruthven.server.sequencer.apply.HeapBudget;
+import io.ruthven.server.sequencer.apply.ReadBarriers;
+import io.ruthven.server.sequencer.context.ReplicaActivity;
+import io.ruthven.server.sequencer.context.SequencerEnvironment;
+import io.ruthven.server.sequencer.health.ClockStatus;
+import io.ruthven.server.sequencer.health.ResourcePressure;
+import io.ruthven.server.sequencer.query.CutLookup;
+import io.ruthven.server.sequencer.query.QueryService;
 import io.ruthven.server.settings.ReplicaSettings;
 import io.ruthven.server.store.LoadedState;
 import io.ruthven.server.store.StateStore;
@@ -35,15 +51,11 @@ import io.ruthven.server.store.StoreHost;
 import io.ruthven.state.StateListener;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.StateSnapshot;
-import io.ruthven.state.booking.UnknownResultException;
-import io.ruthven.state.cut.CutSource;
-import io.ruthven.storage.log.SegmentedLog;
-import java.nio.ByteBuffer;
+import io.ruthven.state.legacy.UnknownResultException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,37 +67,9 @@ public final class Sequencer {
     /** Limits the writes that a learner's credential can cause on the voters. */
     private static final long LEARNER_CHECKPOINT_INTERVAL_NS = 10_000_000_000L;
 
-    /** What a sequencer is built from. */
-    public record Environment(
-            int replicaId,
-            ClusterConfig config,
-            ReplicaSettings settings,
-            Platform platform,
-            EventLoop loop,
-            Dialer dialer,
-            SegmentedLog log,
-            ByteBuffer resumeMemory,
-            Function<StoreHost, StateStore> storeFactory,
-            ReplicaListener listener) {
-        public List<Integer> voterIds() {
-            return config.getReplicaIds();
-        }
-
-        LearnerEnvironment toLearnerEnvironment() {
-            return new LearnerEnvironment(
-                    replicaId,
-                    config,
-                    platform,
-                    loop,
-                    dialer,
-                    log,
-                    settings.raft().maxAppendBytes());
-        }
-    }
-
     private record Subscriber(Outbox outbox, Consumer<LeaderNotice> onNotice) {}
 
-    private final Environment environment;
+    private final SequencerEnvironment environment;
     private final Clock clock;
     private final ReplicatedLog raft;
     private final StateStore store;
@@ -113,25 +97,25 @@ public final class Sequencer {
     private volatile boolean isMemoryLow;
     private volatile long nextCutBytes;
 
-    public Sequencer(Environment environment) {
+    public Sequencer(SequencerEnvironment environment) {
         this.environment = environment;
-        Platform platform = environment.platform;
-        ReplicaSettings settings = environment.settings;
+        Platform platform = environment.platform();
+        ReplicaSettings settings = environment.settings();
         Callbacks callbacks = new Callbacks();
         clock = platform.getClock();
         nextLearnerCheckpointNs = clock.getMonotonicNs();
-        raft = environment.config.isLearner(environment.replicaId)
+        raft = environment.config().isLearner(environment.replicaId())
                 ? new LearnerNode(environment.toLearnerEnvironment(), callbacks)
                 : new RaftNode(
-                        environment.replicaId,
+                        environment.replicaId(),
                         environment.voterIds(),
                         settings.raft(),
-                        environment.log,
-                        environment.resumeMemory,
+                        environment.log(),
+                        environment.resumeMemory(),
                         callbacks,
                         platform.getRandom());
         membership = new RaftMembership(environment, raft);
-        store = environment.storeFactory.apply(callbacks);
+        store = environment.storeFactory().apply(callbacks);
         role = raft instanceof RaftNode voter
                 ? new VoterRole(environment, voter, this::measurePressure, store)
                 : new LearnerRole(environment, (LearnerNode) raft, this::measurePressure);
@@ -139,37 +123,37 @@ public final class Sequencer {
                 raft,
                 clock,
                 role::advanceTime,
-                environment.listener,
+                environment.listener(),
                 settings.sequencer().pipelineIntervalNs());
         throttle = new GrowthThrottle(raft, this::isReadingSnapshot);
         applier = new Applier(
                 raft,
                 proposals,
-                environment.listener,
+                environment.listener(),
                 new EntryPreparer.Environment(
-                        environment.log,
-                        environment.loop,
+                        environment.log(),
+                        environment.loop(),
                         platform.startWorkerPool("prepare", 3),
                         settings.sequencer().prepareBatchBytes()),
                 store::getUnwrittenCheckpointCount,
                 throttle);
         barriers = new ReadBarriers(raft, applier, clock);
         admission = new Admission(raft, applier, barriers, proposals, this::checkResources);
-        internalCommands =
-                new InternalCommandProposer(raft, environment.log, applier, proposals, settings.sequencer(), platform);
-        audit = new ChecksumAudit(raft, applier, environment.loop, store::confirmCheckpoint);
+        internalCommands = new InternalCommandProposer(
+                raft, environment.log(), applier, proposals, settings.sequencer(), platform);
+        audit = new ChecksumAudit(raft, applier, environment.loop(), store::confirmCheckpoint);
         Executor queryWorkers = platform.startWorkerPool("query", 2);
-        marksRestorer = new MarksRestorer(raft, applier, store, environment.loop);
+        marksRestorer = new MarksRestorer(raft, applier, proposals, store, environment.loop());
         cuts = new CutService(
-                environment.replicaId,
+                environment.replicaId(),
                 settings.cuts(),
                 platform,
-                environment.loop,
-                new CutLookup(raft, applier, barriers, store, audit, environment.loop, queryWorkers));
+                environment.loop(),
+                new CutLookup(raft, applier, barriers, store, audit, environment.loop(), queryWorkers));
         queries = new QueryService(
-                applier, barriers, queryWorkers, new HistoryService(platform, environment.loop), throttle);
+                applier, barriers, queryWorkers, new HistoryService(platform, environment.loop()), throttle);
 
-        control = new ControlService(raft, applier, internalCommands, store, role);
+        control = new ControlService(raft, applier, proposals.getResends(), internalCommands, store, role);
         feed = new LogFeed(environment.toLearnerEnvironment(), raft, barriers::runAfterReadIndex, role::listPathIds);
     }
 
@@ -181,28 +165,28 @@ public final class Sequencer {
         Outbox outbox = new Outbox(sessionLoop);
         subscribers.add(new Subscriber(outbox, onNotice));
         return admission.addCodec(
-                environment.settings.sequencer().maxPreparedBytes(), clock, sessionLoop, outbox, toSequencer);
+                environment.settings().sequencer().maxPreparedBytes(), clock, sessionLoop, outbox, toSequencer);
     }
 
     public void start() {
-        environment.loop.execute(() -> {
-            environment.loop.addAgent(this::poll);
+        environment.loop().execute(() -> {
+            environment.loop().addAgent(this::poll);
             role.start();
             tickPeriodically();
         });
     }
 
     public int getReplicaId() {
-        return environment.replicaId;
+        return environment.replicaId();
     }
 
     /** Opens a session with a peer. Must be called on {@code loop}, which may be any. */
     public RequestConnection connectSession(EventLoop loop, int peerId) {
-        return new RequestConnection(environment.dialer, loop, peerId, Purpose.SESSION, membership.getClusterId());
+        return new RequestConnection(environment.dialer(), loop, peerId, Purpose.SESSION, membership.getClusterId());
     }
 
     public EventLoop getLoop() {
-        return environment.loop;
+        return environment.loop();
     }
 
     public CutService getCutService() {
@@ -298,7 +282,7 @@ public final class Sequencer {
         try {
             return applier.applyCommittedEntries();
         } catch (UnknownResultException e) {
-            if (environment.voterIds().equals(List.of(environment.replicaId))) {
+            if (environment.voterIds().equals(List.of(environment.replicaId()))) {
                 throw e;
             }
             LOG.warn("Requesting a checkpoint of the other voters, because {}", e.getMessage());
@@ -316,7 +300,7 @@ public final class Sequencer {
         role.tick(
                 clock.getMonotonicNs(),
                 isVersion2Active,
-                admission.advanceWaits(environment.settings.raft().getTickIntervalNs()),
+                admission.advanceWaits(environment.settings().raft().getTickIntervalNs()),
                 internalCommands);
         nextCutBytes = applier.isLoaded() ? applier.getState().getPositions().getEncodedBytes() : 0;
         activity = new ReplicaActivity(
@@ -330,7 +314,7 @@ public final class Sequencer {
                 applier.isLoaded() && raft.isLeader()
                         ? Math.max(0, applier.getState().getTimestampMicros() - agreedMicros)
                         : 0);
-        environment.loop.schedule(environment.settings.raft().getTickIntervalNs(), this::tickPeriodically);
+        environment.loop().schedule(environment.settings().raft().getTickIntervalNs(), this::tickPeriodically);
     }
 
     private boolean hasLeaderChanged() {
@@ -342,7 +326,7 @@ public final class Sequencer {
     private void publishLeaderChange() {
 
         // Unlike the state, the log knows the cluster's version also during a load.
-        boolean tracksClients = environment.log.getFormatVersion() > 1;
+        boolean tracksClients = environment.log().getFormatVersion() > 1;
         if (!hasLeaderChanged() && tracksClients == notice.tracksClients() && role.isSlow() == notice.isSlow()) {
             return;
         }
@@ -369,7 +353,7 @@ public final class Sequencer {
     }
 
     private ResourcePressure measurePressure() {
-        if (store.getFreeBytes() < environment.settings.sequencer().diskReserveBytes()) {
+        if (store.getFreeBytes() < environment.settings().sequencer().diskReserveBytes()) {
             return ResourcePressure.DISK;
         }
         return isMemoryLow ? ResourcePressure.MEMORY : ResourcePressure.NONE;
@@ -380,9 +364,9 @@ public final class Sequencer {
         if (batch.hasCut() && cuts.isSaturated()) {
             return new Failure(
                     ErrorCode.OVERLOADED,
-                    environment.settings.cuts().maxCutsInProgress() + " cuts are in progress, which is the limit");
+                    environment.settings().cuts().maxCutsInProgress() + " cuts are in progress, which is the limit");
         }
-        int maxPastCutCount = environment.settings.cuts().maxCutsInProgress() / 2;
+        int maxPastCutCount = environment.settings().cuts().maxCutsInProgress() / 2;
         if (batch.hasPastCut() && applier.isLoaded() && countCompetingCuts(batch) >= maxPastCutCount) {
             return new Failure(
                     ErrorCode.OVERLOADED, maxPastCutCount + " cuts are unconfirmed, which is the limit for a past cut");
@@ -404,7 +388,7 @@ public final class Sequencer {
     private void reportCheckpoint(long position, String checksum) {
         internalCommands.recordDurableCheckpoint(position);
         audit.reportChecksum(
-                new ChecksumReport(Subject.CHECKPOINT, position, environment.replicaId, 0, checksum), null);
+                new ChecksumReport(Subject.CHECKPOINT, position, environment.replicaId(), 0, checksum), null);
     }
 
     /** Routes the events of Raft, the store and the state machine to each other. */
@@ -431,7 +415,7 @@ public final class Sequencer {
         public void lowerCheckpointIndex(long minIndex) {
             store.lowerMinIndex(Math.max(minIndex, raft.getAppliedIndex()));
             long loadNumber = loadCount;
-            environment.loop.schedule(PEER_CHECKPOINT_TIMEOUT_NS, () -> {
+            environment.loop().schedule(PEER_CHECKPOINT_TIMEOUT_NS, () -> {
                 if (loadCount == loadNumber) {
                     store.lowerMinIndex(minIndex);
                 }
@@ -439,7 +423,7 @@ public final class Sequencer {
         }
 
         private void onStateLoaded(LoadedState state) {
-            if (state.metadata().index() < environment.log.getBaseIndex()) {
+            if (state.metadata().index() < environment.log().getBaseIndex()) {
                 // A checkpoint has replaced the log and was then found corrupt. The log requests another load.
                 raft.onCheckpointLoaded(state.metadata());
                 return;
@@ -458,12 +442,12 @@ public final class Sequencer {
         public void onStatusChanged(String description) {
             LOG.info("{}", description);
             membership.publishClusterId();
-            environment.listener.onStatusChanged(raft.getStatus(), description);
+            environment.listener().onStatusChanged(raft.getStatus(), description);
         }
 
         @Override
         public void onFileDamaged(String name) {
-            environment.listener.onFileDamaged(name);
+            environment.listener().onFileDamaged(name);
         }
 
         @Override
@@ -488,7 +472,7 @@ public final class Sequencer {
 
         @Override
         public void checkVersion(int version) {
-            int maxVersion = environment.settings.maxStateMachineVersion();
+            int maxVersion = environment.settings().maxStateMachineVersion();
             if (version > maxVersion) {
                 throw new UnsupportedOperationException("the cluster has activated state machine version " + version
                         + ", but server.max_state_machine_version is " + maxVersion);
@@ -501,7 +485,7 @@ public final class Sequencer {
             isVersion2Active = version > 1;
             proposals.setCutSharingEnabled(isVersion2Active);
             LOG.info("State machine version {} is active", version);
-            environment.log.raiseFormatVersion(version);
+            environment.log().raiseFormatVersion(version);
         }
 
         @Override

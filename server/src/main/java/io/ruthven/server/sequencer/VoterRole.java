@@ -10,6 +10,13 @@ import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.ReplicaStatus.Role;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
+import io.ruthven.server.sequencer.admission.InternalCommandProposer;
+import io.ruthven.server.sequencer.apply.EntryPayload;
+import io.ruthven.server.sequencer.context.SequencerEnvironment;
+import io.ruthven.server.sequencer.health.ResourcePressure;
+import io.ruthven.server.sequencer.peer.HealthMonitor;
+import io.ruthven.server.sequencer.peer.PeerLink;
+import io.ruthven.server.sequencer.peer.Peers;
 import io.ruthven.server.store.StateStore;
 import java.util.List;
 import java.util.function.Supplier;
@@ -23,7 +30,7 @@ final class VoterRole implements ReplicaRole {
     private final Peers peers;
     private final HealthMonitor health;
 
-    VoterRole(Sequencer.Environment environment, RaftNode raft, Supplier<ResourcePressure> pressure, StateStore store) {
+    VoterRole(SequencerEnvironment environment, RaftNode raft, Supplier<ResourcePressure> pressure, StateStore store) {
         this.raft = raft;
         replicaId = environment.replicaId();
         peers = new Peers(environment, raft, pressure, store);

@@ -20,7 +20,7 @@ import io.ruthven.runtime.ConnectionHandler;
 import io.ruthven.server.security.Principal;
 import io.ruthven.server.security.Role;
 import io.ruthven.server.sequencer.Sequencer;
-import io.ruthven.server.sequencer.SubmissionPipeline;
+import io.ruthven.server.sequencer.admission.SubmissionPipeline;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;

@@ -10,7 +10,7 @@ import io.ruthven.runtime.EventLoop;
 import io.ruthven.server.security.Principal;
 import io.ruthven.server.sequencer.Outbox;
 import io.ruthven.server.sequencer.Sequencer;
-import io.ruthven.server.sequencer.SubmissionCodec;
+import io.ruthven.server.sequencer.admission.SubmissionCodec;
 import java.util.LinkedHashSet;
 import java.util.Set;
 

@@ -2,10 +2,10 @@ package io.ruthven.server.store;
 
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.HardState;
+import io.ruthven.rows.position.PositionSettings;
+import io.ruthven.rows.position.PositionStore;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.history.InMemoryFillHistory;
-import io.ruthven.state.position.PositionSettings;
-import io.ruthven.state.position.PositionStore;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.DataFile;

@@ -7,7 +7,7 @@ import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.state.StateMachine;
-import io.ruthven.state.booking.HistoryRecorder;
+import io.ruthven.state.booking.context.HistoryRecorder;
 import io.ruthven.state.history.HistoryRecord;
 import io.ruthven.state.history.HistorySegment;
 import io.ruthven.storage.file.DataDirectory;

@@ -2,7 +2,7 @@ package io.ruthven.server.store;
 
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
-import io.ruthven.state.position.PositionStore;
+import io.ruthven.rows.position.PositionStore;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.LongPredicate;

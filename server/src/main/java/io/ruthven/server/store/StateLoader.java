@@ -2,9 +2,9 @@ package io.ruthven.server.store;
 
 import io.ruthven.history.DiskFillHistory;
 import io.ruthven.history.HistoryEnvironment;
+import io.ruthven.rows.position.PositionStore;
 import io.ruthven.runtime.Platform;
 import io.ruthven.state.StateMachine;
-import io.ruthven.state.position.PositionStore;
 import io.ruthven.storage.sealed.SealedFile;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

@@ -1,9 +1,9 @@
 package io.ruthven.server.store;
 
 import io.ruthven.history.HistorySettings;
+import io.ruthven.rows.position.PositionSettings;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
-import io.ruthven.state.position.PositionSettings;
 import io.ruthven.storage.file.AveragingPacer;
 import io.ruthven.storage.file.IoPacer;
 import io.ruthven.storage.sealed.VerifiedDirectory;

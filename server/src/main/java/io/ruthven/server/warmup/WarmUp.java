@@ -1,7 +1,7 @@
 package io.ruthven.server.warmup;
 
-import io.ruthven.server.sequencer.ReplicaActivity;
-import io.ruthven.server.sequencer.ReplicaListener;
+import io.ruthven.server.sequencer.context.ReplicaActivity;
+import io.ruthven.server.sequencer.context.ReplicaListener;
 import io.ruthven.server.settings.ReplicaSettings;
 import java.io.IOException;
 import java.security.GeneralSecurityException;

@@ -3,7 +3,7 @@ package io.ruthven.server.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.ruthven.server.sequencer.ReplicaActivity;
+import io.ruthven.server.sequencer.context.ReplicaActivity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

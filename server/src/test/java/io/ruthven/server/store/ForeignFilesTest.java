@@ -3,7 +3,7 @@ package io.ruthven.server.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.history.HistorySettings;
-import io.ruthven.state.position.PositionSettings;
+import io.ruthven.rows.position.PositionSettings;
 import io.ruthven.storage.file.DiskDirectory;
 import io.ruthven.storage.sealed.SealedFileInfo;
 import java.io.IOException;

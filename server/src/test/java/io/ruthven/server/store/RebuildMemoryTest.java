@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
-import io.ruthven.state.position.PositionSettings;
-import io.ruthven.state.position.PositionStore;
+import io.ruthven.rows.position.PositionSettings;
+import io.ruthven.rows.position.PositionStore;
 import org.junit.jupiter.api.Test;
 
 class RebuildMemoryTest {

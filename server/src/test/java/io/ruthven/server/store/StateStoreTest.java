@@ -11,7 +11,7 @@ import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.RequestFailedException;
-import io.ruthven.state.cut.CutSource;
+import io.ruthven.rows.cut.CutSource;
 import io.ruthven.storage.file.DataFile;
 import io.ruthven.storage.file.MemoryDirectory;
 import io.ruthven.storage.sealed.SealedFileInfo;

@@ -7,7 +7,7 @@ import io.ruthven.consensus.RaftRole;
 import io.ruthven.consensus.RaftStatus;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Command;
-import io.ruthven.server.sequencer.EntryPayload;
+import io.ruthven.server.sequencer.apply.EntryPayload;
 import io.ruthven.simulator.model.ReferenceModel;
 import io.ruthven.simulator.trace.Counter;
 import io.ruthven.simulator.trace.Trace;

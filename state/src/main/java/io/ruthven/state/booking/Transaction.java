@@ -1,8 +1,7 @@
 package io.ruthven.state.booking;
 
-import static io.ruthven.state.booking.RejectionException.rejectIf;
+import static io.ruthven.state.booking.context.RejectionException.rejectIf;
 
-import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Adjustment;
 import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.Booking;
@@ -21,9 +20,17 @@ import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.command.Transfer;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.RowChange;
+import io.ruthven.rows.position.Balance;
+import io.ruthven.state.booking.action.ActionRules;
+import io.ruthven.state.booking.action.BulkChanges;
+import io.ruthven.state.booking.action.CorporateActionPlan;
+import io.ruthven.state.booking.context.BookingContext;
+import io.ruthven.state.booking.context.RejectionException;
+import io.ruthven.state.booking.context.StagedChanges;
+import io.ruthven.state.booking.trade.AttemptOrder;
+import io.ruthven.state.booking.trade.TradeRules;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.ReferenceCatalog;
-import io.ruthven.state.position.Balance;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -35,9 +42,6 @@ import org.jspecify.annotations.Nullable;
  * booking sees the earlier ones. Either a method throws {@link RejectionException} or {@link #stageAndCommit} applies all.
  */
 final class Transaction implements Booking.Visitor {
-    /** The key of a reversed booking's identity and this revision holds the position of the reversal. */
-    private static final int REVERSAL_REVISION = 1;
-
     private final BookingContext context;
     private final ActionRules actions;
     private final StagedChanges changes;
@@ -137,8 +141,7 @@ final class Transaction implements Booking.Visitor {
         } else {
             negateChanges(reversal, original, originalId.getEpochDay());
         }
-        commitActions.add(() -> context.recorder()
-                .recordChain(originalId, REVERSAL_REVISION, writer -> writer.writeVarLong(context.getPosition())));
+        commitActions.add(() -> context.recorder().recordReversal(originalId, context.getPosition()));
     }
 
     private Result stageAndCommit(List<? extends Booking> bookings, String principal) {
@@ -157,11 +160,6 @@ final class Transaction implements Booking.Visitor {
         trades.commit();
         commitActions.forEach(Runnable::run);
         return result;
-    }
-
-    /** Returns the position at which the back-office booking {@code id} was reversed, or null. */
-    static @Nullable Long findReversalPosition(BookingContext context, FillId id) {
-        return context.recorder().findChain(id, REVERSAL_REVISION, ByteReader::readVarLong);
     }
 
     /**
@@ -190,7 +188,7 @@ final class Transaction implements Booking.Visitor {
             throw new RejectionException(Reason.ORIGINAL_NOT_FOUND, 0);
         }
         rejectIf(entry.command() instanceof Reversal || entry.command() instanceof Retirement, Reason.NOT_REVERSIBLE);
-        Long reversalPosition = findReversalPosition(context, id);
+        Long reversalPosition = context.recorder().findReversalPosition(id);
         if (reversalPosition != null) {
             throw new RejectionException(Reason.ALREADY_REVERSED, reversalPosition);
         }

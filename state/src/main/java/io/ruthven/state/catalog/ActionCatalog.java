@@ -9,7 +9,7 @@ import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.command.RetiredSplit;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.command.UnitRatio;
-import io.ruthven.state.collection.PersistentMap;
+import io.ruthven.rows.collection.PersistentMap;
 import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;

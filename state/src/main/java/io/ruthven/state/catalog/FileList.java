@@ -2,8 +2,8 @@ package io.ruthven.state.catalog;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.rows.collection.PersistentMap;
 import io.ruthven.state.catalog.StoredFile.Kind;
-import io.ruthven.state.collection.PersistentMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongPredicate;

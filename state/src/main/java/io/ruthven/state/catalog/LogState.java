@@ -3,8 +3,9 @@ package io.ruthven.state.catalog;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.CommandType;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.Genesis;
-import io.ruthven.state.collection.PersistentMap;
+import io.ruthven.rows.collection.PersistentMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -91,6 +92,10 @@ public final class LogState {
     /** Returns the position of the genesis that raised the version above 1, or 0 in version 1. */
     public long getActivationPosition() {
         return activationPosition;
+    }
+
+    public boolean hasFeature(Feature feature) {
+        return feature.isActiveIn(getVersion());
     }
 
     /** Returns the position of the genesis that raised the version above 2, or 0 before that. */

@@ -11,7 +11,7 @@ import io.ruthven.protocol.command.MarksVersion;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.RestoreMarks;
 import io.ruthven.protocol.command.Result;
-import io.ruthven.state.collection.PersistentMap;
+import io.ruthven.rows.collection.PersistentMap;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;

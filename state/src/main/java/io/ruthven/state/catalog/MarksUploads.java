@@ -6,7 +6,7 @@ import io.ruthven.protocol.command.CommitMarks;
 import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.command.MarksChunk;
 import io.ruthven.protocol.command.MarksVersion;
-import io.ruthven.state.collection.PersistentMap;
+import io.ruthven.rows.collection.PersistentMap;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;

@@ -5,7 +5,7 @@ import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.PendingAmendment;
-import io.ruthven.state.collection.PersistentMap;
+import io.ruthven.rows.collection.PersistentMap;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashSet;

@@ -4,7 +4,7 @@ import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Resend;
 import io.ruthven.protocol.command.SourceStatistics;
-import io.ruthven.state.collection.PersistentMap;
+import io.ruthven.rows.collection.PersistentMap;
 import java.time.LocalDate;
 import java.util.Collection;
 import java.util.List;

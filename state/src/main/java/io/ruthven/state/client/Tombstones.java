@@ -2,7 +2,7 @@ package io.ruthven.state.client;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
-import io.ruthven.state.collection.PersistentMap;
+import io.ruthven.rows.collection.PersistentMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package io.ruthven.state.prepare;
 
-import io.ruthven.state.collection.KeyIndexer;
+import io.ruthven.rows.collection.KeyIndexer;
 
 /** Computes, on the sequencer, the effects that {@link FillResolver} has left out. A result is valid until the next call. */
 public final class EffectCalculator {

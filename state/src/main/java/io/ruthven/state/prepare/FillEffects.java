@@ -3,7 +3,7 @@ package io.ruthven.state.prepare;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.number.Decimals;
-import io.ruthven.state.collection.Prefetch;
+import io.ruthven.rows.collection.Prefetch;
 import io.ruthven.state.history.RecordBatch;
 import java.util.Arrays;
 

@@ -1,8 +1,8 @@
 package io.ruthven.state.prepare;
 
 import io.ruthven.protocol.command.FillView;
-import io.ruthven.state.collection.KeyIndexer;
-import io.ruthven.state.collection.Prefetch;
+import io.ruthven.rows.collection.KeyIndexer;
+import io.ruthven.rows.collection.Prefetch;
 import java.util.Arrays;
 
 /** Parsed fills in consecutive memory, so that handing them to another core moves 48 bytes each. Reusable. */

@@ -1,6 +1,6 @@
 package io.ruthven.state.prepare;
 
-import io.ruthven.state.collection.Prefetch;
+import io.ruthven.rows.collection.Prefetch;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.KeyFilter;
 import io.ruthven.state.history.KeyProber;

@@ -1,6 +1,6 @@
 package io.ruthven.state.prepare;
 
-import io.ruthven.state.collection.KeyIndexer;
+import io.ruthven.rows.collection.KeyIndexer;
 
 /** The units of instruments. Those of an instrument that {@link #hasRows} never change, so any thread may read them. */
 public interface InstrumentView {

@@ -7,7 +7,7 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.ResultSink;
 import io.ruthven.protocol.command.Status;
-import io.ruthven.state.collection.Prefetch;
+import io.ruthven.rows.collection.Prefetch;
 import io.ruthven.state.history.KeyFilter;
 import io.ruthven.state.history.PreloadedRecords;
 import org.jspecify.annotations.Nullable;

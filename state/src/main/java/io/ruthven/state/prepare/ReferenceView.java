@@ -1,7 +1,7 @@
 package io.ruthven.state.prepare;
 
-import io.ruthven.state.collection.KeyIndexer;
-import io.ruthven.state.collection.Prefetch;
+import io.ruthven.rows.collection.KeyIndexer;
+import io.ruthven.rows.collection.Prefetch;
 
 /** The accounts and instruments, as any thread may read them while the sequencer changes them. */
 public record ReferenceView(KeyIndexer accountIds, InstrumentView instruments) {

@@ -20,7 +20,7 @@ public final class Blocks {
     public static final byte LOG = 3;
     public static final byte HARD_STATE = 4;
 
-    private static final int MAX_FORMAT_VERSION = 3;
+    private static final int MAX_FORMAT_VERSION = 4;
     private static final int LENGTH_OFFSET = PAYLOAD_BYTES;
     private static final int TYPE_OFFSET = PAYLOAD_BYTES + 2;
     private static final int VERSION_OFFSET = PAYLOAD_BYTES + 3;

@@ -1,0 +1,29 @@
+package io.ruthven.protocol.command;
+
+/** A rule or format that takes effect when the log activates a state machine version. */
+public enum Feature {
+    /** History records hold all that a table of rows needs: scales, first dates, cleared openings and digests. */
+    SELF_CONTAINED_HISTORY(4),
+
+    /** The state machine maintains a digest of each bucket's rows. */
+    ROW_DIGESTS(4),
+
+    /** Rows may be on shard servers instead of the voters. */
+    SHARD_SERVERS(4),
+
+    /** A cut may consist of a root and pieces. */
+    CUT_FORMAT_2(4),
+
+    /** Accounts and instruments have named attributes. */
+    ATTRIBUTES(4);
+
+    private final int minVersion;
+
+    Feature(int minVersion) {
+        this.minVersion = minVersion;
+    }
+
+    public boolean isActiveIn(int stateMachineVersion) {
+        return stateMachineVersion >= minVersion;
+    }
+}

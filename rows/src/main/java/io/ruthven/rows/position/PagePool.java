@@ -1,0 +1,153 @@
+package io.ruthven.rows.position;
+
+import io.ruthven.protocol.Slabs;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Allocates the pages of one shard and recycles them once no snapshot can see them, so copy-on-write creates no garbage.
+ *
+ * <p>Each snapshot ends an epoch. A page of the live table is visible to exactly the open snapshots whose epoch is at
+ * least the epoch in which the page was allocated.
+ */
+final class PagePool {
+    private static final int MAX_PAGES_PER_SLAB = Slabs.BYTES / Page.BYTES;
+
+    /** Slabs grow by a factor of 4 from one page, so this many hold 85 pages. */
+    private static final int SMALL_SLAB_COUNT = 4;
+
+    /** Keeps the pages of one snapshot from being recycled. */
+    static final class Pin {
+        private final long epoch;
+        /** Pairs of page ID and allocation epoch, for replaced pages that no newer snapshot sees. */
+        private final LongStack retiredPages = new LongStack();
+
+        private volatile boolean released;
+
+        private Pin(long epoch) {
+            this.epoch = epoch;
+        }
+
+        /** May be called on any thread. */
+        void release() {
+            released = true;
+        }
+    }
+
+    private final LongStack freePages = new LongStack();
+    private final List<Pin> pins = new ArrayList<>();
+    private byte[][] slabs = new byte[0][];
+    private long epoch = 1;
+    private long newestPinnedEpoch;
+
+    byte[] getSlab(int pageId) {
+        return slabs[Page.getSlabIndex(pageId)];
+    }
+
+    /** Returns the current slabs. Growth replaces the array, so a snapshot may keep it. */
+    byte[][] getSlabs() {
+        return slabs;
+    }
+
+    long getEpoch() {
+        return epoch;
+    }
+
+    int getFreePageCount() {
+        return freePages.size;
+    }
+
+    boolean hasPins() {
+        return newestPinnedEpoch != 0;
+    }
+
+    boolean isPinned(long allocationEpoch) {
+        return allocationEpoch <= newestPinnedEpoch;
+    }
+
+    /** Returns whether {@code pageCount} pages are available without a slab that takes over 100 microseconds to zero. */
+    boolean canAllocateQuickly(int pageCount) {
+        return freePages.size >= pageCount || slabs.length < SMALL_SLAB_COUNT;
+    }
+
+    /** Returns a page with arbitrary contents. */
+    int allocatePage() {
+        if (freePages.isEmpty()) {
+            addSlab();
+        }
+        return (int) freePages.pop();
+    }
+
+    int copyPage(int pageId) {
+        int copyId = allocatePage();
+        System.arraycopy(getSlab(pageId), Page.getBase(pageId), getSlab(copyId), Page.getBase(copyId), Page.BYTES);
+        return copyId;
+    }
+
+    /** Takes back a page that has left the live table. It is reused once no snapshot can see it. */
+    void retirePage(int pageId, long allocationEpoch) {
+        retirePage(pageId, allocationEpoch, pins.size() - 1);
+    }
+
+    private void retirePage(int pageId, long allocationEpoch, int pinIndex) {
+        if (pinIndex >= 0 && allocationEpoch <= pins.get(pinIndex).epoch) {
+            LongStack retiredPages = pins.get(pinIndex).retiredPages;
+            retiredPages.push(pageId);
+            retiredPages.push(allocationEpoch);
+        } else {
+            freePages.push(pageId);
+        }
+    }
+
+    Pin pinPages() {
+        newestPinnedEpoch = epoch++;
+        Pin pin = new Pin(newestPinnedEpoch);
+        pins.add(pin);
+        return pin;
+    }
+
+    /** Frees the pages that only released snapshots could see. */
+    void reclaimPages() {
+        for (int index = pins.size() - 1; index >= 0; index--) {
+            if (pins.get(index).released) {
+                LongStack retiredPages = pins.remove(index).retiredPages;
+                while (!retiredPages.isEmpty()) {
+                    long allocationEpoch = retiredPages.pop();
+                    retirePage((int) retiredPages.pop(), allocationEpoch, index - 1);
+                }
+            }
+        }
+        newestPinnedEpoch = pins.isEmpty() ? 0 : pins.get(pins.size() - 1).epoch;
+    }
+
+    private void addSlab() {
+        int slabIndex = slabs.length;
+        int pageCount = slabIndex == 0 ? 1 : Math.min(MAX_PAGES_PER_SLAB, 4 * slabs[slabIndex - 1].length / Page.BYTES);
+        slabs = Arrays.copyOf(slabs, slabIndex + 1);
+        slabs[slabIndex] = pageCount == MAX_PAGES_PER_SLAB ? Slabs.allocateSlab() : new byte[pageCount * Page.BYTES];
+        for (int index = pageCount - 1; index >= 0; index--) {
+            freePages.push(Page.getId(slabIndex, index));
+        }
+    }
+
+    private static final class LongStack {
+        private long[] values = new long[4];
+        private int size;
+
+        boolean isEmpty() {
+            return size == 0;
+        }
+
+        void push(long value) {
+            if (size == values.length) {
+                values = Arrays.copyOf(values, size * 2);
+            }
+            values[size++] = value;
+        }
+
+        long pop() {
+            return values[--size];
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package io.ruthven.rows.position;
+
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.cut.ChunkWriter;
+import io.ruthven.protocol.cut.RowBatch;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.LongBuffer;
+import java.util.Objects;
+import java.util.function.ObjIntConsumer;
+
+/**
+ * All rows at one log position, in key order whatever the shard count. Immutable and thread-safe. While it is open,
+ * the first write to each page copies that page, so its owner closes it as soon as the last reader has finished.
+ */
+public final class PositionSnapshot implements AutoCloseable {
+    private final ShardSnapshot[] shards;
+    private final long rowCount;
+    private volatile boolean closed;
+
+    PositionSnapshot(ShardSnapshot[] shards) {
+        this.shards = shards;
+        long total = 0;
+        for (ShardSnapshot shard : shards) {
+            total += shard.getRowCount();
+        }
+        rowCount = total;
+    }
+
+    public long getRowCount() {
+        return rowCount;
+    }
+
+    /** Appends {@code count} rows to {@code output}, starting at index {@code firstRow} of the key order. */
+    public void copyRows(long firstRow, int count, RowBatch output) {
+        output.reserve(count);
+        mergeRows(firstRow, count, (cursor, runLength) -> cursor.decodeRows(runLength, output));
+    }
+
+    /** Replaces the contents of {@code output} with the rows of {@link #copyRows}. */
+    void readDatedRows(long firstRow, int count, DatedRows output) {
+        LongBuffer dates = LongBuffer.wrap(output.dates);
+        output.rows.clear();
+        mergeRows(firstRow, count, (cursor, runLength) -> {
+            cursor.decodeRows(runLength, output.rows);
+            cursor.copyDates(runLength, dates);
+        });
+    }
+
+    /** Appends the same rows as {@link #copyRows}, in the encoding of a cut. */
+    public void encodeRows(long firstRow, int count, ByteWriter output) {
+        ChunkWriter chunk = new ChunkWriter(output, count);
+        mergeRows(firstRow, count, (cursor, runLength) -> cursor.writeRows(runLength, chunk));
+    }
+
+    /** Writes the checkpoint form that {@link PositionStore#readFrom} loads. It depends on the rows alone. */
+    public void writeTo(OutputStream output, int stateMachineVersion, int firstOpenEpochDay) throws IOException {
+        CheckpointRows.write(this, output, stateMachineVersion, firstOpenEpochDay);
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        for (ShardSnapshot shard : shards) {
+            shard.pin().release();
+        }
+    }
+
+    /** Merges the shards. An account lives in one shard, so each step moves a run of rows instead of one row. */
+    void mergeRows(long firstRow, int count, ObjIntConsumer<ShardCursor> consumer) {
+        Objects.checkFromIndexSize(firstRow, count, rowCount);
+        long firstKey = BoundarySearch.findBoundary(shards, firstRow);
+        ShardCursor[] cursors = new ShardCursor[shards.length];
+        for (int index = 0; index < cursors.length; index++) {
+            cursors[index] = new ShardCursor(shards[index], firstKey);
+        }
+        for (int remaining = count; remaining > 0; ) {
+            if (closed) {
+                throw new IllegalStateException("the position snapshot is closed");
+            }
+            ShardCursor cursor = findLowestCursor(cursors);
+            int runLength = Math.min(remaining, cursor.countRunRows());
+            consumer.accept(cursor, runLength);
+            cursor.advance(runLength);
+            remaining -= runLength;
+        }
+    }
+
+    private static ShardCursor findLowestCursor(ShardCursor[] cursors) {
+        ShardCursor lowest = cursors[0];
+        for (ShardCursor cursor : cursors) {
+            if (cursor.getAccountId() < lowest.getAccountId()) {
+                lowest = cursor;
+            }
+        }
+        return lowest;
+    }
+}

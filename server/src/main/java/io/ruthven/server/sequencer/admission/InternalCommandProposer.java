@@ -1,0 +1,113 @@
+package io.ruthven.server.sequencer.admission;
+
+import io.ruthven.consensus.ReplicatedLog;
+import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CommandType;
+import io.ruthven.protocol.command.Genesis;
+import io.ruthven.protocol.command.Resend;
+import io.ruthven.runtime.Clock;
+import io.ruthven.runtime.Platform;
+import io.ruthven.server.sequencer.apply.Applier;
+import io.ruthven.server.sequencer.apply.EntryPayload;
+import io.ruthven.server.settings.SequencerSettings;
+import io.ruthven.state.StateMachine;
+import io.ruthven.storage.log.SegmentedLog;
+import java.util.List;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+
+/** Proposes the commands that no client sends: the genesis, a new version, a checkpoint whenever one is due, and resends. */
+public final class InternalCommandProposer {
+    /** Limits the commands for a source whose duplicates alternate between dates. */
+    private static final long RESEND_INTERVAL_NS = 100_000_000;
+
+    private final ReplicatedLog raft;
+    private final SegmentedLog log;
+    private final Applier applier;
+    private final Proposals proposals;
+    private final CheckpointSchedule schedule;
+    private final Clock clock;
+    private final RandomGenerator random;
+
+    private long checkpointIndex;
+    private long proposedTerm;
+    private long proposedIndex;
+    private long nextResendNs;
+
+    public InternalCommandProposer(
+            ReplicatedLog raft,
+            SegmentedLog log,
+            Applier applier,
+            Proposals proposals,
+            SequencerSettings settings,
+            Platform platform) {
+        this.raft = raft;
+        this.log = log;
+        this.applier = applier;
+        this.proposals = proposals;
+        schedule = new CheckpointSchedule(settings);
+        clock = platform.getClock();
+        random = platform.getRandom();
+        nextResendNs = clock.getMonotonicNs();
+    }
+
+    /** Records that the applied state is that of a checkpoint. */
+    public void recordCheckpoint() {
+        schedule.recordStart(applier.getState().getPosition(), clock.getMonotonicNs());
+        checkpointIndex = raft.getAppliedIndex();
+    }
+
+    public void recordDurableCheckpoint(long position) {
+        schedule.recordCompletion(position, clock.getMonotonicNs());
+    }
+
+    public long getCheckpointPosition() {
+        return schedule.getPosition();
+    }
+
+    /** {@code commonVersion} is the highest state machine version that every voter accepts. */
+    public void proposeIfDue(int commonVersion) {
+        boolean isOutstanding = proposedTerm == raft.getTerm() && proposedIndex > raft.getAppliedIndex();
+        if (isOutstanding || !applier.isCurrentLeader()) {
+            return;
+        }
+        if (!applier.isReadyToLead() || commonVersion > applier.getState().getVersion()) {
+            proposeGenesis(commonVersion);
+        } else if (schedule.isDue(
+                        applier.getWatermark().position(), log.getBytesAfter(checkpointIndex), clock.getMonotonicNs())
+                || applier.getState().isCheckpointDue()) {
+            proposeCommands(new Checkpoint());
+        } else if (applier.getState().getVersion() >= CommandType.RESEND.getMinVersion()
+                && proposals.getResends().hasUnpolledResends()
+                && clock.getMonotonicNs() - nextResendNs >= 0) {
+            proposeResends();
+        }
+    }
+
+    private void proposeResends() {
+        nextResendNs = clock.getMonotonicNs() + RESEND_INTERVAL_NS;
+        List<Resend> resends = proposals.getResends().pollDateChanges(applier.getState());
+        if (!resends.isEmpty()) {
+            proposeCommands(resends.toArray(Command[]::new));
+        }
+    }
+
+    /** A checkpoint follows an upgrade in the same entry, so no history segment has commands of two versions. */
+    private void proposeGenesis(int commonVersion) {
+        StateMachine state = applier.getState();
+        int version = Math.max(commonVersion, state.getVersion());
+        Genesis genesis = new Genesis(Objects.requireNonNull(raft.getClusterId()), random.nextLong(), version);
+        if (state.getClusterId() != null && version > state.getVersion()) {
+            proposedTerm = raft.getTerm();
+            proposedIndex = proposals.proposeUpgrade(EntryPayload.encodeInternal(genesis, new Checkpoint()));
+        } else {
+            proposeCommands(genesis);
+        }
+    }
+
+    private void proposeCommands(Command... commands) {
+        proposedTerm = raft.getTerm();
+        proposedIndex = raft.propose(EntryPayload.encodeInternal(commands));
+    }
+}

@@ -1,0 +1,162 @@
+package io.ruthven.server.sequencer.admission;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.wire.Response.Failure;
+import io.ruthven.protocol.wire.SubmitHeader;
+import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.server.copy.CopyList;
+import io.ruthven.state.prepare.BatchParser;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One submitted frame. A session loop prepares it; from then until it is answered, only the sequencer uses it. The loop
+ * reuses a submission unless it has failed, in which case the sequencer may still hold its batches.
+ */
+final class Submission {
+    final SubmitHeader request = new SubmitHeader();
+    final CopyList copies = new CopyList();
+
+    /** The commands other than {@link #copies}. */
+    final ByteWriter commands = new ByteWriter();
+
+    /** All commands, if any of them is a copy. */
+    final ByteWriter unfilteredCommands = new ByteWriter(0);
+
+    final ByteReader unpreparedCommands = new ByteReader(commands.getArray());
+    final List<SubmittedBatch> batches = new ArrayList<>(1);
+    final Runnable admissionTask;
+    long requestId;
+    long arrivalNs;
+    int cost;
+
+    /** The client ID of {@link #request}, bound to the principal. It is boxed once per client, not per lookup. */
+    Long boundClientId = 0L;
+
+    /** Every lookup of a repeat includes this log position. */
+    long lookupPosition;
+
+    /** Includes the copies. */
+    int commandCount;
+
+    /** See {@link SubmittedBatch#countBoundaryCommands}. */
+    int boundaryCommandCount;
+
+    /** The number of commands, without the copies, in {@link #batches}. */
+    int preparedCount;
+
+    /** The number of batches that a reader thread holds. */
+    int lookupCount;
+
+    Watermark watermark = Watermark.NONE;
+
+    @Nullable
+    Failure failure;
+
+    private final SubmissionCodec codec;
+    private final Runnable responseTask = this::sendResponse;
+    private @Nullable SubmissionPipeline pipeline;
+    private int completedBatchCount;
+    private boolean isAnswered;
+
+    Submission(SubmissionCodec codec, Admission admission) {
+        this.codec = codec;
+        admissionTask = () -> admission.addSubmission(this);
+    }
+
+    SubmissionPipeline getPipeline() {
+        return Objects.requireNonNull(pipeline);
+    }
+
+    void setPipeline(SubmissionPipeline pipeline) {
+        this.pipeline = pipeline;
+    }
+
+    SubmissionQueue getQueue() {
+        return getPipeline().queue;
+    }
+
+    /** A submission of only copies has one empty batch. */
+    boolean isPrepared() {
+        return !batches.isEmpty() && !unpreparedCommands.hasRemaining();
+    }
+
+    int getRetainedBytes() {
+        return commands.getArray().length + unfilteredCommands.getArray().length;
+    }
+
+    /** Tests the copies that follow the first {@code admittedCount} other commands. Runs on the sequencer. */
+    boolean hasAmendedCopy(int admittedCount) {
+        return copies.getCount() > 0
+                && codec.copyFilter.getTable().hasAmendedOriginal(copies, countAdmittedCopies(admittedCount));
+    }
+
+    private int countAdmittedCopies(int admittedCount) {
+        return copies.countCopiesBefore(admittedCount - 1, 0);
+    }
+
+    /**
+     * Replaces the batches from {@code batchIndex} on, which must be in no queue, by batches that also have their copies as
+     * ordinary commands. Runs on the sequencer.
+     */
+    void restoreCopies(int batchIndex) {
+        List<SubmittedBatch> replaced = batches.subList(batchIndex, batches.size());
+        preparedCount = replaced.get(0).getStartIndex();
+        replaced.forEach(SubmittedBatch::recordRefusal);
+        replaced.clear();
+        copies.truncateCopies(countAdmittedCopies(preparedCount));
+        unpreparedCommands.wrap(unfilteredCommands.getArray(), 0, unfilteredCommands.getLength());
+        for (int index = 0; index < preparedCount + copies.getCount(); index++) {
+            unpreparedCommands.skip(unpreparedCommands.readVarInt(unpreparedCommands.getRemaining()));
+        }
+        BatchParser parser = new BatchParser();
+        while (!isPrepared()) {
+            new SubmittedBatch(codec.loop).parseCommands(this, parser);
+        }
+    }
+
+    /** Counts one batch as decided. After the last, returns true and passes the submission back to the session loop. */
+    boolean completeBatch(Watermark applied) {
+        if (++completedBatchCount < batches.size()) {
+            return false;
+        }
+        if (!isAnswered) {
+            watermark = applied;
+            scheduleResponse();
+        }
+        return true;
+    }
+
+    /** Fails this submission and the rest of its attempt, which must not overtake it. */
+    void fail(Failure cause) {
+        getQueue().refuseAttempt(request.getAttempt(), cause);
+        if (!isAnswered) {
+            failure = cause;
+            scheduleResponse();
+        }
+    }
+
+    void clear() {
+        copies.clear();
+        commands.clear();
+        unfilteredCommands.clear();
+        batches.clear();
+        pipeline = null;
+        watermark = Watermark.NONE;
+        preparedCount = 0;
+        completedBatchCount = 0;
+        isAnswered = false;
+    }
+
+    private void sendResponse() {
+        getPipeline().sendResponse(this);
+    }
+
+    private void scheduleResponse() {
+        isAnswered = true;
+        codec.fromSequencer.execute(responseTask);
+    }
+}

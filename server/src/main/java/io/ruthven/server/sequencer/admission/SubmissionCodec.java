@@ -1,0 +1,156 @@
+package io.ruthven.server.sequencer.admission;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.command.CommandPermissions;
+import io.ruthven.protocol.wire.Request.Submit;
+import io.ruthven.protocol.wire.SubmitHeader;
+import io.ruthven.runtime.Clock;
+import io.ruthven.server.copy.CopyFilter;
+import io.ruthven.state.StateMachine;
+import io.ruthven.state.prepare.BatchParser;
+import io.ruthven.state.prepare.FillResolver;
+import io.ruthven.state.prepare.RetryFinder;
+import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** What the {@link SubmissionPipeline}s of one session loop share: the stages, and the objects that they reuse. */
+public final class SubmissionCodec {
+    private static final int MAX_SPARE_COUNT = 1024;
+    private static final int MAX_SPARE_BYTES = 4 << 20;
+
+    private record Stages(FillResolver resolver, RetryFinder retryFinder) {}
+
+    /** Reaches the session loop from any thread. */
+    final Executor loop;
+
+    final Executor fromSequencer;
+    final Executor toSequencer;
+    final CopyFilter copyFilter;
+    final PreparationBudget budget;
+
+    /** For submissions with boundary commands, which take so long to decide that fills must not wait for their memory. */
+    final PreparationBudget boundaryBudget;
+
+    /** The same for administrators, whom the cut requests of readers must not delay. */
+    final PreparationBudget administrationBudget;
+
+    final LookupMonitor lookups = new LookupMonitor();
+    int replayLookupCount;
+
+    private final Admission admission;
+    private final Clock clock;
+
+    private final ResponseEncoder responseEncoder;
+    private final BatchParser parser = new BatchParser();
+    private final ArrayDeque<Submission> spareSubmissions = new ArrayDeque<>();
+    private final ArrayDeque<SubmittedBatch> spareBatches = new ArrayDeque<>();
+    private int spareBytes;
+    private volatile @Nullable Stages stages;
+
+    SubmissionCodec(
+            Admission admission,
+            CopyFilter copyFilter,
+            long maxPreparedBytes,
+            Clock clock,
+            Executor loop,
+            Executor fromSequencer,
+            Executor toSequencer) {
+        this.admission = admission;
+        this.copyFilter = copyFilter;
+        budget = new PreparationBudget(maxPreparedBytes);
+        boundaryBudget = new PreparationBudget(maxPreparedBytes);
+        administrationBudget = new PreparationBudget(maxPreparedBytes);
+        this.responseEncoder = new ResponseEncoder(copyFilter);
+        this.clock = clock;
+        this.loop = loop;
+        this.fromSequencer = fromSequencer;
+        this.toSequencer = toSequencer;
+    }
+
+    /** Runs on the sequencer, which itself resolves the batches that arrive while {@code state} is null. */
+    void setState(@Nullable StateMachine state) {
+        stages = state == null ? null : new Stages(state.createResolver(), state.createRetryFinder());
+    }
+
+    Submission decodeSubmission(
+            SubmitHeader request, ByteReader frame, CommandPermissions permissions, boolean mayRemoveCopies) {
+        Submission submission = takeSubmission();
+        submission.arrivalNs = clock.getMonotonicNs();
+        submission.request.copyFields(request);
+        int byteCount = frame.getRemaining();
+        if (byteCount == 0 || byteCount > Submit.MAX_COMMAND_BYTES) {
+            throw new MalformedDataException(
+                    "a submission has " + byteCount + " bytes of commands; expected 1 to " + Submit.MAX_COMMAND_BYTES);
+        }
+        Stages current = stages;
+        submission.lookupPosition = current == null ? 0 : current.retryFinder.getCompletedPosition();
+        submission.commandCount = mayRemoveCopies
+                ? copyFilter.removeCopies(frame, permissions, submission.copies, submission.commands)
+                : copyFilter.keepCopies(frame, permissions, submission.copies, submission.commands);
+        if (submission.commandCount > Submit.MAX_COMMAND_COUNT) {
+            throw new MalformedDataException("a submission has " + submission.commandCount + " commands; the limit is "
+                    + Submit.MAX_COMMAND_COUNT);
+        }
+        if (submission.copies.getCount() > 0) {
+            submission.unfilteredCommands.writeRaw(frame.getArray(), frame.getOffset() - byteCount, byteCount);
+        }
+        ByteWriter commands = submission.commands;
+        submission.boundaryCommandCount = submission.copies.hasOnlyFills()
+                ? 0
+                : SubmittedBatch.countBoundaryCommands(
+                        submission.unpreparedCommands.wrap(commands.getArray(), 0, commands.getLength()));
+        submission.unpreparedCommands.wrap(commands.getArray(), 0, commands.getLength());
+        return submission;
+    }
+
+    /** Prepares the next batch. Returns it if a reader thread now holds it for a lookup, and otherwise null. */
+    @Nullable
+    SubmittedBatch prepareBatch(Submission submission) {
+        SubmittedBatch batch = spareBatches.isEmpty() ? new SubmittedBatch(loop) : spareBatches.pop();
+        batch.parseCommands(submission, parser);
+        Stages current = stages;
+        if (current == null) {
+            return null;
+        }
+        batch.resolveCommands(current.resolver);
+        if (!current.retryFinder.answerRetries(batch.commands, batch.onLookupDone)) {
+            return batch;
+        }
+        batch.publishFills(copyFilter);
+        return null;
+    }
+
+    /** Also recycles a decided submission. */
+    ByteWriter encodeResponse(Submission submission, int protocolVersion) {
+        ByteWriter response = responseEncoder.encodeResponse(submission, protocolVersion);
+        if (submission.failure == null) {
+            recycleSubmission(submission);
+        }
+        return response;
+    }
+
+    private Submission takeSubmission() {
+        if (spareSubmissions.isEmpty()) {
+            return new Submission(this, admission);
+        }
+        spareBytes -= spareSubmissions.element().getRetainedBytes();
+        return spareSubmissions.pop();
+    }
+
+    private void recycleSubmission(Submission submission) {
+        for (int index = 0; index < submission.batches.size() && spareBatches.size() < MAX_SPARE_COUNT; index++) {
+            SubmittedBatch batch = submission.batches.get(index);
+            batch.clear();
+            spareBatches.push(batch);
+        }
+        int byteCount = submission.getRetainedBytes();
+        if (spareSubmissions.size() < MAX_SPARE_COUNT && spareBytes + byteCount <= MAX_SPARE_BYTES) {
+            submission.clear();
+            spareSubmissions.push(submission);
+            spareBytes += byteCount;
+        }
+    }
+}

@@ -1,0 +1,494 @@
+package io.ruthven.server.sequencer.admission;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.BackOfficeBooking;
+import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CommandPermissions;
+import io.ruthven.protocol.command.CommandType;
+import io.ruthven.protocol.command.CommitDatedMarks;
+import io.ruthven.protocol.command.CorporateAction;
+import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.Group;
+import io.ruthven.protocol.command.PinEndOfDay;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Reversal;
+import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.history.HistoryEntry;
+import io.ruthven.protocol.wire.ClientSequence;
+import io.ruthven.protocol.wire.Response.Failure;
+import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.server.copy.CopyFilter;
+import io.ruthven.server.copy.CopyList;
+import io.ruthven.server.copy.CopyTable;
+import io.ruthven.server.copy.PublishedBatch;
+import io.ruthven.server.sequencer.apply.Applier;
+import io.ruthven.server.sequencer.context.ReplicaListener;
+import io.ruthven.state.StateMachine;
+import io.ruthven.state.booking.context.HistoryRecorder;
+import io.ruthven.state.client.ClientCatalog;
+import io.ruthven.state.client.SequenceRange;
+import io.ruthven.state.history.HistoryRecord;
+import io.ruthven.state.history.PreloadedRecords;
+import io.ruthven.state.prepare.BatchParser;
+import io.ruthven.state.prepare.FillResolver;
+import io.ruthven.state.prepare.PreparedBatch;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive commands of one submission that enter the same log entry: the unit of fairness between connections. A
+ * command whose result is known beforehand, because it is invalid or already applied, is left out of the entry.
+ */
+public final class SubmittedBatch {
+    private static final Result FORBIDDEN = Result.ofRejected(Reason.FORBIDDEN);
+    private static final BitSet BOUNDARY_TYPE_CODES = Arrays.stream(CommandType.values())
+            .filter(type -> type.mayChangeManyRows() || type.takesCheckpoint() || isCut(type) || mayUnloadMarks(type))
+            .mapToInt(CommandType::getCode)
+            .collect(BitSet::new, BitSet::set, BitSet::or);
+
+    public final PreparedBatch commands = new PreparedBatch();
+
+    /** Returns the batch from a reader thread to its session loop. */
+    final Runnable onLookupDone;
+
+    int length;
+    private @Nullable Submission submission;
+
+    /** The number of commands in the submission's earlier batches. */
+    private int startIndex;
+
+    private int offset;
+    private @Nullable PublishedBatch published;
+
+    /** Set from the admission of a back-office booking, whose decision that table awaits. */
+    private @Nullable CopyTable awaitingCopyTable;
+
+    /** The position of the first logged command; 0 if no log entry has applied this batch. */
+    private long firstPosition;
+
+    private boolean isSequenceLogged;
+    private long loggedClientId;
+    private boolean isLikelyReplay;
+    private boolean addsData;
+    private boolean hasBackOfficeBooking;
+    private boolean hasCut;
+    private boolean hasPastCut;
+    private boolean namesMarks;
+    private boolean mayUnloadMarks;
+    private boolean needsPrincipal;
+    private boolean startsEntry;
+    private boolean hasAction;
+    private boolean endsEntry;
+    private @Nullable CompletableFuture<Void> repeatCheck;
+    private boolean hasOnlyTrades = true;
+    private @Nullable CompletableFuture<Void> catalogReads;
+
+    SubmittedBatch(Executor sessionLoop) {
+        Runnable completion = () -> getSubmission().getPipeline().completeLookup(this);
+        onLookupDone = () -> sessionLoop.execute(completion);
+    }
+
+    /** Returns how many of {@code commands} may make {@link #parseCommands} end a batch that is not full. */
+    static int countBoundaryCommands(ByteReader commands) {
+        int count = 0;
+        while (commands.hasRemaining()) {
+            int length = commands.readVarInt(commands.getRemaining());
+            int typeOffset = commands.skip(length);
+            count += length > 0 && BOUNDARY_TYPE_CODES.get(Byte.toUnsignedInt(commands.getArray()[typeOffset])) ? 1 : 0;
+        }
+        return count;
+    }
+
+    /** Makes this empty batch the next one of {@code owner}. */
+    void parseCommands(Submission owner, BatchParser parser) {
+        submission = owner;
+        startIndex = owner.preparedCount;
+        ByteReader input = owner.unpreparedCommands;
+        CommandPermissions permissions = owner.getQueue().permissions;
+        needsPrincipal = permissions.needsFillAttribution();
+        offset = input.getOffset();
+        commands.reset(input.getArray(), offset);
+        for (int index = 0;
+                index < PreparedBatch.MAX_COMMAND_COUNT
+                        && input.hasRemaining()
+                        && !endsEntry
+                        && !hasCut
+                        && !mayUnloadMarks;
+                index++) {
+            CommandType type = parser.parseCommand(input, commands);
+            if (index > 0 && type != null && type.mayChangeManyRows()) {
+                int actionOffset = commands.removeLastCommand();
+                input.wrap(input.getArray(), actionOffset, input.getOffset() + input.getRemaining() - actionOffset);
+                break;
+            }
+            Reason reason = commands.validateCommand(index, permissions);
+            if (type != null && reason == Reason.NONE) {
+                recordType(type);
+                hasBackOfficeBooking |= type.getCategory() != CommandType.Category.TRADE
+                        && commands.getCommand(index) instanceof BackOfficeBooking;
+                namesMarks |=
+                        type.getCategory() != CommandType.Category.TRADE && namesMarks(commands.getCommand(index));
+            } else {
+                commands.setEarlyResult(index, Result.ofRejected(reason));
+            }
+        }
+        length = input.getOffset() - offset;
+        owner.batches.add(this);
+        owner.preparedCount += commands.getCommandCount();
+    }
+
+    void resolveCommands(FillResolver resolver) {
+        resolver.resolveBatch(commands);
+        isLikelyReplay = commands.isLikelyReplay();
+    }
+
+    /** Follows the search for retries, so that no copy refers to one of those. */
+    void publishFills(CopyFilter copyFilter) {
+        published = isLikelyReplay ? null : copyFilter.publishBatch(commands, offset, length);
+    }
+
+    void clear() {
+        commands.clear();
+        submission = null;
+        published = null;
+        firstPosition = 0;
+        repeatCheck = null;
+        catalogReads = null;
+        hasOnlyTrades = true;
+        isLikelyReplay = false;
+        addsData = false;
+        hasBackOfficeBooking = false;
+        awaitingCopyTable = null;
+        hasCut = false;
+        hasPastCut = false;
+        namesMarks = false;
+        mayUnloadMarks = false;
+        startsEntry = false;
+        hasAction = false;
+        endsEntry = false;
+    }
+
+    Submission getSubmission() {
+        return Objects.requireNonNull(submission);
+    }
+
+    int getStartIndex() {
+        return startIndex;
+    }
+
+    boolean isLikelyReplay() {
+        return isLikelyReplay;
+    }
+
+    /** Reports the batch to {@code copyTable} as it enters the open log entry. */
+    void recordAdmission(CopyTable copyTable) {
+        if (hasBackOfficeBooking) {
+            awaitingCopyTable = copyTable;
+            copyTable.admitBackOfficeBatch();
+        }
+        if (published != null && copyTable.hasBackOfficeBookingAfter(getSubmission().lookupPosition)) {
+            // A copy cannot inherit a rejection, so the log must decide it.
+            published.markRefused();
+            published = null;
+        }
+        copyTable.admitBatch(commands, published);
+    }
+
+    void recordRefusal() {
+        if (published != null) {
+            published.markRefused();
+        }
+    }
+
+    void failSubmission(Failure failure) {
+        recordRefusal();
+        getSubmission().fail(failure);
+    }
+
+    void applyCommands(StateMachine state) {
+        firstPosition = state.getPosition() + 1;
+        state.applyBatch(commands, getLoggedPrincipal());
+        if (published != null) {
+            published.recordResults(commands, firstPosition, state);
+        }
+    }
+
+    private void recordType(CommandType type) {
+        addsData |= type.addsData();
+        hasOnlyTrades &= type.getCategory() == CommandType.Category.TRADE;
+        hasPastCut |= type == CommandType.CREATE_PAST_CUT;
+        hasCut |= isCut(type);
+        mayUnloadMarks |= mayUnloadMarks(type);
+        needsPrincipal |= type != CommandType.FILL;
+        startsEntry |= type.mayChangeManyRows();
+        hasAction |= type.mayChangeManyRows() && type != CommandType.REVERSAL;
+        endsEntry = type.takesCheckpoint();
+    }
+
+    public boolean addsData() {
+        return addsData;
+    }
+
+    /** Returns whether the last command may need a marks version other than the live one to be loaded. */
+    boolean namesMarks() {
+        return namesMarks;
+    }
+
+    private static boolean namesMarks(@Nullable Command command) {
+        return command instanceof PinEndOfDay
+                || (command instanceof CreateCut cut && !cut.marksVersion().isEmpty())
+                || (command instanceof CommitDatedMarks commit
+                        && !commit.baseVersion().isEmpty());
+    }
+
+    boolean mayUnloadMarks() {
+        return mayUnloadMarks;
+    }
+
+    private static boolean mayUnloadMarks(CommandType type) {
+        return type == CommandType.COMMIT_MARKS
+                || type == CommandType.COMMIT_DATED_MARKS
+                || type == CommandType.CLOSE_DATES;
+    }
+
+    private static boolean isCut(CommandType type) {
+        return type == CommandType.CREATE_CUT || type == CommandType.CREATE_PAST_CUT;
+    }
+
+    public boolean hasPastCut() {
+        return hasPastCut;
+    }
+
+    /** Returns the marks version that the batch's request for a new cut names, or null if it has no such request. */
+    @Nullable
+    String findCutMarksVersion() {
+        return hasCut && commands.getCommand(commands.getCommandCount() - 1) instanceof CreateCut cut
+                ? cut.marksVersion()
+                : null;
+    }
+
+    public boolean hasCut() {
+        return hasCut;
+    }
+
+    /** Only at the start of an entry can the {@link ActionPlanner} take a split or an expiry off the sequencer. */
+    boolean startsEntry() {
+        return startsEntry;
+    }
+
+    /** Returns whether the first command is known to be a corporate action or the reversal of one. */
+    boolean hasAction() {
+        return hasAction;
+    }
+
+    /** Requires {@link #hasCheckedRepeats}. An original that was not found may be an action that is yet to apply. */
+    void classifyReversal() {
+        PreloadedRecords records = commands.getPreloadedRecords();
+        if (startsEntry && !hasAction && records != null && commands.getCommand(0) instanceof Reversal reversal) {
+            HistoryRecord record = records.findRecord(reversal.originalId(), PreloadedRecords.BOOKING_REVISION);
+            HistoryEntry original = record == null ? null : HistoryRecorder.decodeEntry(record);
+            hasAction = original != null && original.command() instanceof CorporateAction;
+            startsEntry = original == null || hasAction;
+        }
+    }
+
+    boolean endsEntry() {
+        return endsEntry;
+    }
+
+    /** A fill's source identifies its gateway, so only other commands pay for the principal's name in the log. */
+    String getLoggedPrincipal() {
+        return needsPrincipal ? getSubmission().getQueue().principal : "";
+    }
+
+    /** Starts the catalog reads that admission and apply need, and returns true until they are complete. */
+    boolean isAwaitingCatalog(Applier applier) {
+        if (hasOnlyTrades || !applier.isReadyToLead()) {
+            return false;
+        }
+        if (catalogReads == null) {
+            catalogReads = applier.getCatalogPreloader().preloadBatch(applier.getState(), commands);
+        }
+        return !catalogReads.isDone();
+    }
+
+    /** Rejects the commands of a version that is not active, and starts to give each repeat its early result. */
+    void checkRepeats(StateMachine state) {
+        if (published != null) {
+            published.markChecking();
+        }
+        commands.rejectCommandsAbove(state.getVersion());
+        boolean isLookupStale = isLookupStale(state);
+        for (int index = 0; isLookupStale && index < commands.getCommandCount(); index++) {
+            if (commands.isUnamendedDuplicate(index)) {
+                commands.discardEarlyResult(index);
+            }
+        }
+        if (isLookupStale || mayBeResent(state)) {
+            commands.requireCurrentRepeats();
+        }
+        repeatCheck = state.findDuplicates(commands);
+    }
+
+    /** Returns whether the session loop looked for retries before this replica had applied all that was acknowledged. */
+    private boolean isLookupStale(StateMachine state) {
+        Submission owner = getSubmission();
+        return owner.lookupPosition < state.getPosition()
+                && (state.getTermAt(owner.lookupPosition + 1) < owner.request.getTerm()
+                        || owner.lookupPosition < owner.request.getWatermark().position());
+    }
+
+    /** An earlier attempt may have applied such a batch after its session loop looked for retries. */
+    private boolean mayBeResent(StateMachine state) {
+        ClientSequence sequence = getSubmission().request.getSequence();
+        return !sequence.isPresent()
+                || state.getVersion() < ClientCatalog.MIN_VERSION
+                || sequence.first() + startIndex < getNextSequence(state.getClients());
+    }
+
+    /** A leader that does not bind client IDs may have logged the client's earlier commands. */
+    private long getNextSequence(ClientCatalog clients) {
+        return Math.max(
+                clients.getNextSequence(getSubmission().request.getSequence().clientId()),
+                clients.getNextSequence(getSubmission().boundClientId));
+    }
+
+    private @Nullable Result findRetainedResult(ClientCatalog clients, int index, long sequence) {
+        long statedId = getSubmission().request.getSequence().clientId();
+        Result result = clients.findResult(
+                sequence < clients.getNextSequence(statedId) ? statedId : getSubmission().boundClientId, sequence);
+        // The success of a booking is never retained, so it is that of another command with this number.
+        return result != null && result.isSuccess() && ClientCatalog.hasIdentity(commands.getCommand(index))
+                ? Result.ofUnknown(Reason.OUT_OF_ORDER)
+                : result;
+    }
+
+    private ClientSequence getLoggedSequence() {
+        ClientSequence stated = getSubmission().request.getSequence();
+        return new ClientSequence(loggedClientId, stated.first(), stated.oldestPending());
+    }
+
+    /** A failed check counts too: it leaves the command to apply, which looks it up again. */
+    boolean hasCheckedRepeats() {
+        return repeatCheck != null && repeatCheck.isDone();
+    }
+
+    /**
+     * Gives each resent command its first result. Requires that the client's earlier attempts have been applied.
+     * Returns false if a failed lookup may have hidden that a command is a duplicate.
+     */
+    boolean tryRestoreResults(StateMachine state) {
+        ClientSequence sequence = getSubmission().request.getSequence();
+        isSequenceLogged = sequence.isPresent() && state.getVersion() >= ClientCatalog.MIN_VERSION;
+        int copyCount = 0;
+        long first = sequence.first() + startIndex;
+        loggedClientId = state.getVersion() >= ClientCatalog.MIN_BOUND_ID_VERSION
+                ? getSubmission().boundClientId
+                : sequence.clientId();
+        long decidedCount = getNextSequence(state.getClients()) - first;
+        for (int index = 0; index < Math.min(decidedCount, commands.getCommandCount()); index++) {
+            copyCount = getSubmission().copies.countCopiesBefore(startIndex + index, copyCount);
+            if (FORBIDDEN.equals(commands.getResult(index))) {
+                // The principal may have had the permission at the first attempt.
+                commands.setEarlyResult(index, Result.ofUnknown(Reason.FORBIDDEN));
+            }
+            // A conflict may be that of contents which were booked after this command's rejection.
+            boolean isConflict = commands.getStatus(index) == Status.CONFLICT;
+            Result result = commands.hasEarlyResult(index) && !isConflict
+                    ? null
+                    : findRetainedResult(state.getClients(), index, first + index + copyCount);
+            if (result == null
+                    || (isConflict && result.status() != Status.REJECTED)
+                    || (result.reason() == Reason.OUT_OF_ORDER && hasClosedDate(commands.getCommand(index), state))) {
+                continue;
+            }
+            if (result.reason() == Reason.OUT_OF_ORDER
+                    && Objects.requireNonNull(repeatCheck).isCompletedExceptionally()) {
+                return false;
+            }
+            commands.setEarlyResult(index, result);
+        }
+        return true;
+    }
+
+    /** Whether such a booking gets its result early depends on the leader's index. It cannot apply, so it may be logged. */
+    private static boolean hasClosedDate(@Nullable Command command, StateMachine state) {
+        if (command instanceof Group group) {
+            return group.members().stream().anyMatch(member -> hasClosedDate(member, state));
+        }
+        return command instanceof Booking booking
+                && booking.id().tradeDate().isBefore(state.getSummary().firstOpenDate());
+    }
+
+    /** Describes the logged commands, which start at {@code entryIndex} of their entry, and returns their count. */
+    int encodeSequenceRanges(ByteWriter ranges, int entryIndex) {
+        CopyList copies = getSubmission().copies;
+        int copyCount = 0;
+        int loggedCount = 0;
+        int previousEnd = 0;
+        int start = 0;
+        while (start < commands.getCommandCount()) {
+            copyCount = copies.countCopiesBefore(startIndex + start, copyCount);
+            int count = findUnloggedCommand(start, copies.getRemainingIndex(copyCount) - startIndex) - start;
+            int submissionIndex = startIndex + start + copyCount;
+            if (isSequenceLogged && count > 0) {
+                if (loggedCount == 0) {
+                    SequenceRange.encode(ranges, getLoggedSequence(), submissionIndex, entryIndex, count);
+                } else {
+                    SequenceRange.encodeContinuation(ranges, submissionIndex - previousEnd, count);
+                }
+                previousEnd = submissionIndex + count;
+            }
+            loggedCount += count;
+            start += Math.max(count, 1);
+        }
+        return loggedCount;
+    }
+
+    /** Returns the first index from {@code start} on that has an early result, ends the batch or is {@code maxIndex}. */
+    private int findUnloggedCommand(int start, int maxIndex) {
+        int limit = Math.min(maxIndex, commands.getCommandCount());
+        int index = commands.findSingleApplyCommand(start);
+        while (index < limit && !commands.hasEarlyResult(index)) {
+            index = commands.findSingleApplyCommand(index + 1);
+        }
+        return Math.min(index, limit);
+    }
+
+    /** Requires that the batch is decided. The copies of a submission count as preceding its first batch. */
+    void recordResends(ResendTracker resends, long appliedPosition) {
+        long previousPosition = firstPosition == 0 ? appliedPosition : firstPosition - 1;
+        CopyList copies = getSubmission().copies;
+        if (startIndex == 0 && copies.getCount() > 0) {
+            resends.recordResend(copies.getLastEpochDay(), copies.getLastSource(), previousPosition);
+        }
+        resends.recordDuplicates(commands, previousPosition);
+    }
+
+    /** Reports the batch as decided, which answers its submission if it is the last. */
+    void complete(Watermark applied, long nowNs, ReplicaListener listener) {
+        if (awaitingCopyTable != null) {
+            awaitingCopyTable.completeBackOfficeBatch(applied.position());
+        }
+        int batchEligibleCount = commands.getCommandCount();
+        for (int index = commands.findSingleApplyCommand(0);
+                index < commands.getCommandCount();
+                index = commands.findSingleApplyCommand(index + 1)) {
+            listener.onResults(commands.getStatus(index), 1);
+            batchEligibleCount--;
+        }
+        listener.onResults(Status.APPLIED, batchEligibleCount);
+        Submission owner = getSubmission();
+        if (owner.completeBatch(applied)) {
+            listener.onResults(Status.DUPLICATE, owner.copies.getCount());
+            listener.onSubmissionAnswered(owner.commandCount, nowNs - owner.arrivalNs);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package io.ruthven.server.sequencer.apply;
+
+import io.ruthven.consensus.ReplicatedLog;
+import io.ruthven.protocol.command.ChecksumReport;
+import io.ruthven.protocol.command.DescribeCut;
+import io.ruthven.runtime.EventLoop;
+import io.ruthven.storage.file.CorruptFileException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reports this replica's checksums through the log, and stops the replica if another value is confirmed. */
+public final class ChecksumAudit {
+    private static final long FIRST_RETRY_DELAY_NS = 25_000_000;
+    private static final long MAX_RETRY_DELAY_NS = 400_000_000;
+
+    private final ReplicatedLog raft;
+    private final Applier applier;
+    private final EventLoop loop;
+    private final LongConsumer checkpointListener;
+    private final Set<ChecksumReport> unconfirmed = new LinkedHashSet<>();
+
+    /** {@code checkpointListener} receives the position of each checkpoint of this replica that the log confirms. */
+    public ChecksumAudit(ReplicatedLog raft, Applier applier, EventLoop loop, LongConsumer checkpointListener) {
+        this.checkpointListener = checkpointListener;
+        this.raft = raft;
+        this.applier = applier;
+        this.loop = loop;
+    }
+
+    /** {@code description} is logged with the report of a past cut. */
+    public void reportChecksum(ChecksumReport own, @Nullable DescribeCut description) {
+        if (unconfirmed.add(own)) {
+            proposeUntilConfirmed(own, description, FIRST_RETRY_DELAY_NS);
+        }
+    }
+
+    public void onChecksumConfirmed() {
+        List.copyOf(unconfirmed).forEach(this::compareWithLog);
+    }
+
+    /** A leader change can lose a forwarded proposal. */
+    private void proposeUntilConfirmed(ChecksumReport own, @Nullable DescribeCut description, long retryDelayNs) {
+        compareWithLog(own);
+        if (!unconfirmed.contains(own)) {
+            return;
+        }
+        if (raft.isServing()) {
+            raft.forwardProposal(
+                    description != null && applier.getState().getCuts().isRecentPastCut(own.position())
+                            ? EntryPayload.encodeInternal(description, own)
+                            : EntryPayload.encodeInternal(own));
+        }
+        loop.schedule(
+                retryDelayNs,
+                () -> proposeUntilConfirmed(own, description, Math.min(2 * retryDelayNs, MAX_RETRY_DELAY_NS)));
+    }
+
+    private void compareWithLog(ChecksumReport own) {
+        if (!applier.isLoaded() || applier.getState().getPosition() < own.position()) {
+            return;
+        }
+        String confirmed;
+        try {
+            confirmed = applier.getState().findChecksum(own.subject(), own.position());
+        } catch (CorruptFileException e) {
+            // The catalog is being repaired, and the next retry compares again.
+            return;
+        }
+        if (confirmed == null || confirmed.equals(own.checksum())) {
+            unconfirmed.remove(own);
+            if (confirmed != null && own.subject() == ChecksumReport.Subject.CHECKPOINT) {
+                checkpointListener.accept(own.position());
+            }
+        } else if (!confirmed.isEmpty()) {
+            throw new DivergenceException(own, confirmed);
+        }
+    }
+}

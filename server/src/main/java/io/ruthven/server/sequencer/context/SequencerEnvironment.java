@@ -1,0 +1,36 @@
+package io.ruthven.server.sequencer.context;
+
+import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.client.transport.Dialer;
+import io.ruthven.runtime.EventLoop;
+import io.ruthven.runtime.Platform;
+import io.ruthven.server.learner.LearnerEnvironment;
+import io.ruthven.server.settings.ReplicaSettings;
+import io.ruthven.server.store.StateStore;
+import io.ruthven.server.store.StoreHost;
+import io.ruthven.storage.log.SegmentedLog;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Function;
+
+/** What a sequencer is built from. */
+public record SequencerEnvironment(
+        int replicaId,
+        ClusterConfig config,
+        ReplicaSettings settings,
+        Platform platform,
+        EventLoop loop,
+        Dialer dialer,
+        SegmentedLog log,
+        ByteBuffer resumeMemory,
+        Function<StoreHost, StateStore> storeFactory,
+        ReplicaListener listener) {
+    public List<Integer> voterIds() {
+        return config.getReplicaIds();
+    }
+
+    public LearnerEnvironment toLearnerEnvironment() {
+        return new LearnerEnvironment(
+                replicaId, config, platform, loop, dialer, log, settings.raft().maxAppendBytes());
+    }
+}

@@ -1,0 +1,270 @@
+package io.ruthven.server.sequencer.query;
+
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.BookedAction;
+import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.command.IdBlock;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.PendingAmendment;
+import io.ruthven.protocol.command.SourceStatistics;
+import io.ruthven.protocol.cut.RowBatch;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Query;
+import io.ruthven.protocol.wire.ReadBarrier;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.protocol.wire.Responder;
+import io.ruthven.protocol.wire.Response;
+import io.ruthven.protocol.wire.UnlistedAction;
+import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.server.history.HistoryService;
+import io.ruthven.server.sequencer.apply.Applier;
+import io.ruthven.server.sequencer.apply.GrowthThrottle;
+import io.ruthven.server.sequencer.apply.ReadBarriers;
+import io.ruthven.state.StateMachine;
+import io.ruthven.state.catalog.ActionCatalog;
+import io.ruthven.state.catalog.CutCatalog;
+import io.ruthven.state.catalog.CutListing;
+import io.ruthven.state.catalog.ReferenceCatalog;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Answers queries. The sequencer answers a few small position reads per poll itself, which costs it less than waking a
+ * worker. For all other queries it only fixes the log position; shards and workers produce the bytes.
+ */
+public final class QueryService {
+    /** Bounds the reads of one poll of the sequencer to about 0.1 ms. */
+    private static final int INLINE_ROWS_PER_POLL = 1024;
+
+    /** What a read counts against that bound, beyond its rows. */
+    private static final int READ_COST_IN_ROWS = 12;
+
+    /** The shard encodes this many rows itself, which takes less time than waking another thread. */
+    private static final int MAX_SHARD_ENCODED_ROWS = 128;
+
+    private static final int TYPICAL_ROW_BYTES = 32;
+
+    /** A waiting scan of rows pins a snapshot. */
+    private static final int MAX_PENDING_SCANS = 8;
+    /** Bounds the rows of large accounts between their shard and their connection to about 32 MB. */
+    private static final int MAX_PENDING_ROW_COUNT = 500_000;
+
+    private final Semaphore scanPermits = new Semaphore(MAX_PENDING_SCANS);
+    private final AtomicLong pendingRowCount = new AtomicLong();
+    private final Applier applier;
+    private final ReadBarriers barriers;
+    private final Executor workers;
+    private final HistoryService history;
+    private final GrowthThrottle throttle;
+    private final TailWaiters tailWaiters = new TailWaiters();
+    private final ReferenceTracker referenceTracker = new ReferenceTracker();
+    private int inlineRowBudget = INLINE_ROWS_PER_POLL;
+
+    public QueryService(
+            Applier applier, ReadBarriers barriers, Executor workers, HistoryService history, GrowthThrottle throttle) {
+        this.throttle = throttle;
+        this.applier = applier;
+        this.barriers = barriers;
+        this.workers = workers;
+        this.history = history;
+    }
+
+    public void answerRead(Request.Read read, Responder responder) {
+        if (read.query() instanceof Query.Changes changes) {
+            barriers.runAfter(
+                    read.barrier(), ErrorCode.UNAVAILABLE, () -> awaitChanges(changes, responder), responder::respond);
+        } else {
+            answerAfterBarrier(read, responder);
+        }
+    }
+
+    public int getPendingScanCount() {
+        return MAX_PENDING_SCANS - scanPermits.availablePermits();
+    }
+
+    public void handleTimeouts(long nowNs) {
+        tailWaiters.handleTimeouts(nowNs);
+    }
+
+    private void awaitChanges(Query.Changes query, Responder responder) {
+        Watermark applied = applier.getWatermark();
+        if (query.fromPosition() == applied.position() + 1) {
+            // The second barrier fails the read if the replica has stopped serving in the meantime.
+            Request.Read read = new Request.Read(new ReadBarrier(applied, false), query);
+            tailWaiters.addWaiter(applied.position(), () -> answerAfterBarrier(read, responder));
+        } else {
+            answerQuery(query, responder);
+        }
+    }
+
+    private void answerAfterBarrier(Request.Read read, Responder responder) {
+        barriers.runAfter(
+                read.barrier(), ErrorCode.UNAVAILABLE, () -> answerQuery(read.query(), responder), responder::respond);
+    }
+
+    /** Answers the reads whose barrier has been reached. Called once per poll of the sequencer. */
+    public void releaseReads() {
+        barriers.releaseAppliedReads();
+        tailWaiters.releaseWaiters(applier);
+        inlineRowBudget = INLINE_ROWS_PER_POLL;
+    }
+
+    private void answerQuery(Query query, Responder responder) {
+        AnswerChannel channel = new AnswerChannel(applier.getWatermark(), responder, workers);
+        Consumer<byte[]> onAnswer = channel::sendLastFragment;
+        if (query instanceof Query.Positions positions) {
+            Response.Failure undefined =
+                    ReferenceQueries.checkDefined(positions, applier.getState().getReferenceData());
+            if (undefined == null) {
+                readPositions(positions, channel);
+            } else {
+                responder.respond(undefined);
+            }
+        } else if (query instanceof Query.Lookup lookup) {
+            Supplier<byte[]> answer = ReferenceQueries.captureLookup(
+                    lookup.filter(), applier.getState().getReferenceData());
+            workers.execute(() -> onAnswer.accept(answer.get()));
+        } else if (query instanceof Query.Empty) {
+            onAnswer.accept(new byte[0]);
+        } else if (query instanceof Query.Sources) {
+            ByteWriter writer = new ByteWriter();
+            writer.writeList(applier.getState().getSummary().sources(), SourceStatistics::encode);
+            onAnswer.accept(writer.toByteArray());
+        } else if (query instanceof Query.Table table) {
+            captureTable(table).accept(channel);
+        } else if (query instanceof Query.Rows rows) {
+            startScan(channel, () -> RowScanner.captureRows(rows, applier.getState()));
+        } else if (query instanceof Query.Cuts page) {
+            CutCatalog cuts = applier.getState().getCuts();
+            long oldestPosition = applier.getState().getOldestPosition();
+            channel.runOnWorker(() -> onAnswer.accept(
+                    new CutListing(cuts).readPage(page, oldestPosition).toBytes()));
+        } else {
+            var unused = history.answer(query, applier.getState(), applier.getHistory())
+                    .whenComplete((answer, failure) -> {
+                        if (failure == null) {
+                            onAnswer.accept(answer);
+                        } else {
+                            responder.respond(
+                                    RequestFailedException.fromCause(failure).toFailure());
+                        }
+                    });
+        }
+    }
+
+    private void startScan(AnswerChannel channel, Supplier<CompletableFuture<Supplier<byte[]>>> capture) {
+        if (!throttle.allowsScan(applier.getState(), getPendingScanCount())) {
+            channel.responder().fail(ErrorCode.OVERLOADED, "the heap has no capacity for the snapshot of another scan");
+            return;
+        }
+        if (!scanPermits.tryAcquire()) {
+            channel.responder().fail(ErrorCode.OVERLOADED, "the limit of " + MAX_PENDING_SCANS + " scans is reached");
+            return;
+        }
+        var unused = capture.get()
+                .thenAccept(encoder -> channel.runOnWorker(() -> {
+                    try {
+                        channel.sendLastFragment(encoder.get());
+                    } finally {
+                        scanPermits.release();
+                    }
+                }));
+    }
+
+    private void readPositions(Query.Positions query, AnswerChannel channel) {
+        StateMachine state = applier.getState();
+        ReferenceCatalog reference = state.getReferenceData();
+        int lastInstrumentId = query.instrumentId() == 0 ? Integer.MAX_VALUE : query.instrumentId();
+        RowBatch inlineRows = inlineRowBudget > 0
+                ? state.getPositions()
+                        .tryReadRows(query.accountId(), query.instrumentId(), lastInstrumentId, inlineRowBudget)
+                : null;
+        if (inlineRows != null) {
+            inlineRowBudget -= READ_COST_IN_ROWS + inlineRows.getRowCount();
+            channel.sendLastFragment(encodeRows(inlineRows, reference));
+            return;
+        }
+        state.getPositions().readRows(query.accountId(), query.instrumentId(), lastInstrumentId, rows -> {
+            if (rows.getRowCount() <= MAX_SHARD_ENCODED_ROWS) {
+                channel.sendLastFragment(encodeRows(rows, reference));
+            } else if (pendingRowCount.get() >= MAX_PENDING_ROW_COUNT) {
+                channel.responder()
+                        .fail(
+                                ErrorCode.OVERLOADED,
+                                "the limit of " + MAX_PENDING_ROW_COUNT + " rows in unanswered reads is reached");
+            } else {
+                pendingRowCount.addAndGet(rows.getRowCount());
+                workers.execute(() -> channel.sendLastFragment(
+                        encodeRows(rows, reference), () -> pendingRowCount.addAndGet(-rows.getRowCount())));
+            }
+        });
+    }
+
+    private byte[] encodeRows(RowBatch rows, ReferenceCatalog reference) {
+        ByteWriter writer = new ByteWriter(rows.getRowCount() * TYPICAL_ROW_BYTES);
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            RowScanner.encodeRow(rows, row, reference, writer);
+        }
+        return writer.toByteArray();
+    }
+
+    /** Returns a sender of an immutable view of {@code table}. */
+    private Consumer<AnswerChannel> captureTable(Query.Table table) {
+        StateMachine state = applier.getState();
+        CutCatalog cuts = state.getCuts();
+        ActionCatalog actions = state.getReferenceData().getActions();
+        return switch (table) {
+            case CUTS ->
+                new ListAnswer<>(cuts::countRetainedCuts, () -> cuts.streamRetainedCuts(0), CutInfo::encode)::send;
+            case PENDING_AMENDMENTS -> createListSender(state.getPendingAmendments(), PendingAmendment::encode);
+            case INSTRUMENTS -> createListSender(state.getReferenceData().getInstruments(), Instrument::encode);
+            case ACCOUNTS -> createListSender(state.getReferenceData().getAccounts(), Account::encode);
+            case SPLITS -> createListSender(actions.getAllSplits(), BookedAction::encode);
+            case REMOVED_SPLITS -> createListSender(actions.getRemovedSplits(), BookedAction::encode);
+            case EXPIRIES -> createListSender(actions.getAllExpiries(), BookedAction::encode);
+            case UNLISTED_ACTIONS -> {
+                ReferenceCatalog reference = state.getReferenceData().copy();
+                yield createValueSender(writer ->
+                        writer.writeList(ReferenceQueries.findUnlistedActions(reference), UnlistedAction::encode));
+            }
+            case RETIRED_INSTRUMENTS ->
+                createListSender(state.getReferenceData().getRetiredIds(), IdBlock::encode);
+            case ACTIVATION_POSITION, VERSION_2_POSITION -> {
+                long position = Math.max(
+                        state.getActivationPosition(),
+                        table == Query.Table.ACTIVATION_POSITION && state.getVersion() >= 3
+                                ? actions.findLastInexactSplitPosition()
+                                : 0);
+                yield createValueSender(writer -> writer.writeVarLong(position));
+            }
+            case REFERENCE_POSITION -> {
+                long position = referenceTracker.observeCatalog(
+                        state.getReferenceData(), applier.getWatermark().position());
+                yield channel -> channel.sendLastFragment(
+                        new ByteWriter().writeVarLong(position).toByteArray());
+            }
+            case SUMMARY -> createValueSender(state.getSummary()::encode);
+        };
+    }
+
+    private static Consumer<AnswerChannel> createValueSender(Consumer<ByteWriter> encoder) {
+        return channel -> channel.runOnWorker(() -> {
+            ByteWriter writer = new ByteWriter();
+            encoder.accept(writer);
+            channel.sendLastFragment(writer.toByteArray());
+        });
+    }
+
+    private static <T> Consumer<AnswerChannel> createListSender(
+            Collection<T> elements, BiConsumer<T, ByteWriter> encoder) {
+        return new ListAnswer<>(elements::size, elements::stream, encoder)::send;
+    }
+}

@@ -1,0 +1,330 @@
+package io.ruthven.state.booking.context;
+
+import static io.ruthven.state.history.PreloadedRecords.BOOKING_REVISION;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Amendment;
+import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.Cancel;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CommandType;
+import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Group;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.history.EncodedChanges;
+import io.ruthven.protocol.history.HistoryEntry;
+import io.ruthven.protocol.history.RecordKind;
+import io.ruthven.protocol.number.Decimals;
+import io.ruthven.state.catalog.LogState;
+import io.ruthven.state.history.ChainUpdate;
+import io.ruthven.state.history.FillHistory;
+import io.ruthven.state.history.HistoryRecord;
+import io.ruthven.state.history.PreloadedRecords;
+import io.ruthven.state.prepare.FillEffects;
+import io.ruthven.state.prepare.PreparedBatch;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Writes and finds typed records in the fill history, at the current log position. */
+public final class HistoryRecorder {
+    /** The key of a reversed booking's identity and this revision holds the position of the reversal. */
+    private static final int REVERSAL_REVISION = 1;
+
+    /** The trade date of records that no booking owns. */
+    private static final int NO_DATE = 0;
+
+    /** Keeps the longest command with its principal within one record. */
+    private static final int MAX_PRINCIPAL_LENGTH = 100;
+
+    private static final EncodedChanges NO_CHANGES = new EncodedChanges();
+
+    private final FillHistory history;
+    private final LogState log;
+    private final ByteWriter record = new ByteWriter();
+    private final long[] prefetchedHashes = new long[4];
+    private final RecentFills recentFills = new RecentFills();
+    private int maxEpochDay = NO_DATE;
+    private @Nullable PreloadedRecords preloadedRecords;
+
+    public HistoryRecorder(FillHistory history, LogState log) {
+        this.history = history;
+        this.log = log;
+    }
+
+    /** Records a command that reserved no identity: an administrative command, or a booking that was not applied. */
+    public void recordCommand(Command command, Result result, String principal) {
+        recordCommand(command, result, principal, NO_CHANGES);
+    }
+
+    /** Only the first chunk of {@code namedRows} is recorded. */
+    public void recordCommand(Command command, Result result, String principal, EncodedChanges namedRows) {
+        for (Command member : command instanceof Group group ? group.members() : List.of(command)) {
+            record.clear();
+            writeEntryHead(member, result, principal);
+            HistoryEntry.writeTail(record, namedRows, 0, false);
+            appendRecord(NO_DATE, 0);
+        }
+    }
+
+    /** Does {@link #recordCommand} for a fill, or a group of only that fill, without decoding it. */
+    public void recordEncodedFill(PreparedBatch batch, int fillIndex, Result result, String principal) {
+        record.clear();
+        HistoryEntry.writeOrigin(record, log.getTimestampMicros(), truncatePrincipal(principal));
+        int bodyLength = batch.getFills().getBodyLength(fillIndex);
+        record.writeVarLong(1L + bodyLength).writeByte(CommandType.FILL.getCode());
+        record.writeRaw(batch.getBuffer(), batch.getFills().getKeyOffset(fillIndex), bodyLength);
+        result.encode(record);
+        HistoryEntry.writeTail(record, NO_CHANGES, 0, false);
+        appendRecord(NO_DATE, 0);
+    }
+
+    /** Makes the blocking lookups try {@code records} before the history. */
+    public void setPreloadedRecords(@Nullable PreloadedRecords records) {
+        preloadedRecords = records;
+    }
+
+    public RecentFills getRecentFills() {
+        return recentFills;
+    }
+
+    /** Returns the latest trade date recorded since the previous call. */
+    public int pollMaxEpochDay() {
+        int epochDay = maxEpochDay;
+        maxEpochDay = NO_DATE;
+        return epochDay;
+    }
+
+    /** Records the applied fills from {@code start} to {@code end} exclusive. Allocates nothing. */
+    public void recordFills(FillEffects fills, int start, int end, long firstPosition, long stamp) {
+        for (int index = start; index < end; index++) {
+            maxEpochDay = Math.max(maxEpochDay, fills.getTradeDate(index));
+        }
+        history.appendBatch(fills, start, end, firstPosition, stamp);
+    }
+
+    void recordFill(Fill fill, BigDecimal multiplier, long stamp) {
+        record.clear();
+        fill.encodeBody(record);
+        HistoryEntry.writeFillTrailer(record, Decimals.getUnscaledLong(multiplier), multiplier.scale(), stamp);
+        appendRecord(fill.id().getEpochDay(), fill.id().toBytes().length);
+    }
+
+    /** Records an applied booking other than a fill under its identity. */
+    public void recordBooking(Booking booking, Result result, String principal, EncodedChanges changes) {
+        int keyLength = writeBookingKey(booking.id());
+        writeEntryHead(booking, result, principal);
+        HistoryEntry.writeTail(record, changes, 0, false);
+        if (booking instanceof Cancel cancel && cancel.quantity().signum() != 0) {
+            Decimals.writeDecimal(record, cancel.quantity());
+        }
+        appendRecord(booking.id().getEpochDay(), keyLength);
+        recordContinuations(booking, result, principal, changes, 1);
+    }
+
+    /** Records the chunks of {@code changes} from {@code firstChunk} on. Chunk 0 exists even without a change. */
+    void recordContinuations(Booking booking, Result result, String principal, EncodedChanges changes, int firstChunk) {
+        int chunkCount = Math.max(1, changes.getChunkCount());
+        if (firstChunk >= chunkCount) {
+            return;
+        }
+        record.clear();
+        writeEntryHead(booking, result, principal);
+        int headLength = record.getLength();
+        for (int chunkIndex = firstChunk; chunkIndex < chunkCount; chunkIndex++) {
+            record.setLength(headLength);
+            HistoryEntry.writeTail(record, changes, chunkIndex, true);
+            appendRecord(booking.id().getEpochDay(), 0);
+        }
+    }
+
+    /** Precedes the entries of {@code changes}, unless their booking's trade date tells all. */
+    public void recordAnnotation(Booking booking, EncodedChanges changes, int unitsEpochDay, long actionPosition) {
+        int epochDay = booking.id().getEpochDay();
+        if (log.getVersion() >= 3
+                && changes.getChunkCount() > 0
+                && (unitsEpochDay != epochDay || actionPosition != 0)) {
+            record.clear();
+            new EntryAnnotation(changes.getChunkCount(), unitsEpochDay, actionPosition)
+                    .encode(RecordKind.CHAIN.writeTag(record));
+            appendRecord(epochDay, 0);
+        }
+    }
+
+    /** Records chain state under the key ({@code id}, {@code revision}), which no booking's key can equal. */
+    public void recordChain(FillId id, int revision, Consumer<ByteWriter> encoder) {
+        recentFills.evictFill(hashWrittenKey(writeBookingKey(id)));
+        int keyLength = writeChainKey(id, revision);
+        encoder.accept(RecordKind.CHAIN.writeTag(record));
+        appendRecord(id.getEpochDay(), keyLength);
+    }
+
+    public <T> @Nullable T findChain(FillId id, int revision, Function<ByteReader, T> decoder) {
+        HistoryRecord found = findRecord(id, revision);
+        return found == null ? null : decoder.apply(openChainValue(found));
+    }
+
+    /** Requires that the revision exists. */
+    public long getChainPosition(FillId id, int revision) {
+        return Objects.requireNonNull(findRecord(id, revision)).getPosition();
+    }
+
+    /** Requires that the chain of {@code rootId} has a revision at {@code position}. Blocks for a scan unless it is preloaded. */
+    public ChainUpdate readChainUpdate(FillId rootId, long position) {
+        ChainUpdate preloaded = preloadedRecords == null ? null : preloadedRecords.findUpdate(rootId, position);
+        return preloaded != null
+                ? preloaded
+                : Objects.requireNonNull(
+                        ChainUpdateReader.readPosition(history, position).get(rootId));
+    }
+
+    public void recordReversal(FillId originalId, long position) {
+        recordChain(originalId, REVERSAL_REVISION, writer -> writer.writeVarLong(position));
+    }
+
+    /** Returns the position at which the back-office booking {@code id} was reversed, or null. */
+    public @Nullable Long findReversalPosition(FillId id) {
+        return findChain(id, REVERSAL_REVISION, ByteReader::readVarLong);
+    }
+
+    /** Loads, with overlapping misses, the index memory for the keys that the first amendment of a fill uses. */
+    public void prefetchKeys(Amendment amendment) {
+        prefetchedHashes[0] = hashWrittenKey(writeBookingKey(amendment.id()));
+        prefetchedHashes[1] = hashWrittenKey(writeChainKey(amendment.id(), ChainLink.REVISION));
+        prefetchedHashes[2] = hashWrittenKey(writeBookingKey(amendment.originalId()));
+        prefetchedHashes[3] = hashWrittenKey(writeChainKey(amendment.originalId(), 1));
+        history.prefetch(prefetchedHashes, prefetchedHashes.length);
+    }
+
+    /** Returns false if the fill with this key has certainly not been amended. Allocates nothing. */
+    public boolean mayBeAmended(byte[] key, int offset, int length) {
+        record.clear();
+        record.writeRaw(key, offset, length).writeVarLong(1);
+        return history.mayContain(hashWrittenKey(record.getLength()));
+    }
+
+    /** Returns false if {@code id} is certainly not booked. */
+    public boolean mayBeBooked(FillId id) {
+        return history.mayContain(hashWrittenKey(writeBookingKey(id)));
+    }
+
+    /** Finds chain state, or with {@link PreloadedRecords#BOOKING_REVISION} a booking, without blocking. */
+    public CompletableFuture<Optional<HistoryRecord>> findRecordAsync(FillId id, int revision) {
+        int keyLength = writeKey(id, revision);
+        return history.findAsync(hashWrittenKey(keyLength), record.getArray(), 0, keyLength);
+    }
+
+    public CompletableFuture<Optional<HistoryRecord>> findBookingAsync(FillId id) {
+        return findRecordAsync(id, BOOKING_REVISION);
+    }
+
+    /** Returns the entry of the applied booking with this identity, or null if there is none in an open date. */
+    public @Nullable HistoryEntry findBooking(FillId id) {
+        HistoryRecord found = findRecord(id, BOOKING_REVISION);
+        return found == null ? null : decodeBooking(found);
+    }
+
+    /** Does {@link #decodeEntry} for a booking's own record, where a cancel's quantity follows what other readers decode. */
+    public static HistoryEntry decodeBooking(HistoryRecord record) {
+        HistoryEntry entry = Objects.requireNonNull(decodeEntry(record));
+        if (!(entry.command() instanceof Cancel cancel)) {
+            return entry;
+        }
+        ByteWriter decoded = new ByteWriter();
+        HistoryEntry.writeHead(decoded, entry.timestampMicros(), entry.principal(), cancel, entry.result());
+        HistoryEntry.writeTail(decoded, EncodedChanges.of(entry.changes()), 0, false);
+        ByteReader value = openValue(record);
+        value.skip(decoded.getLength());
+        Cancel complete = new Cancel(
+                cancel.id(),
+                cancel.originalId(),
+                cancel.accountId(),
+                cancel.instrumentId(),
+                cancel.isOriginalDateAssumed(),
+                value.hasRemaining() ? Decimals.readDecimal(value) : BigDecimal.ZERO);
+        return new HistoryEntry(
+                entry.position(),
+                entry.timestampMicros(),
+                entry.principal(),
+                complete,
+                entry.result(),
+                entry.changes(),
+                false);
+    }
+
+    public static boolean isFill(HistoryRecord record) {
+        return RecordKind.readTag(openValue(record)) == RecordKind.FILL;
+    }
+
+    public static @Nullable HistoryEntry decodeEntry(HistoryRecord record) {
+        return HistoryEntry.decode(
+                record.getPosition(),
+                record.getBuffer(),
+                record.getKeyOffset(),
+                record.getKeyLength(),
+                record.getValueLength());
+    }
+
+    private @Nullable HistoryRecord findRecord(FillId id, int revision) {
+        HistoryRecord preloaded = preloadedRecords == null ? null : preloadedRecords.findRecord(id, revision);
+        if (preloaded != null) {
+            return preloaded;
+        }
+        int keyLength = writeKey(id, revision);
+        return history.find(hashWrittenKey(keyLength), record.getArray(), 0, keyLength);
+    }
+
+    private int writeKey(FillId id, int revision) {
+        return revision == BOOKING_REVISION ? writeBookingKey(id) : writeChainKey(id, revision);
+    }
+
+    private static ByteReader openValue(HistoryRecord found) {
+        return new ByteReader(found.getBuffer(), found.getValueOffset(), found.getValueLength());
+    }
+
+    public static ByteReader openChainValue(HistoryRecord found) {
+        ByteReader value = openValue(found);
+        RecordKind.readTag(value);
+        return value;
+    }
+
+    /** Like the lookups above, uses the key at the start of {@link #record}. */
+    private long hashWrittenKey(int keyLength) {
+        return history.hashKey(record.getArray(), 0, keyLength);
+    }
+
+    private int writeBookingKey(FillId id) {
+        record.clear();
+        id.encode(record);
+        return record.getLength();
+    }
+
+    private int writeChainKey(FillId id, int revision) {
+        writeBookingKey(id);
+        return record.writeVarLong(revision).getLength();
+    }
+
+    /** Omits a cancel's quantity, which readers of release 0.2.0 cannot decode. */
+    private void writeEntryHead(Command command, Result result, String principal) {
+        Command recorded = command instanceof Cancel cancel ? cancel.downgradeTo(2) : command;
+        HistoryEntry.writeHead(record, log.getTimestampMicros(), truncatePrincipal(principal), recorded, result);
+    }
+
+    private static String truncatePrincipal(String principal) {
+        return principal.substring(0, Math.min(principal.length(), MAX_PRINCIPAL_LENGTH));
+    }
+
+    private void appendRecord(int epochDay, int keyLength) {
+        byte[] bytes = record.getArray();
+        long hash = keyLength == 0 ? 0 : history.hashKey(bytes, 0, keyLength);
+        maxEpochDay = Math.max(maxEpochDay, epochDay);
+        history.append(log.getPosition(), epochDay, hash, bytes, 0, keyLength, record.getLength(), bytes, 0);
+    }
+}

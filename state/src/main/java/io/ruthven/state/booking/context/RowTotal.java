@@ -1,0 +1,22 @@
+package io.ruthven.state.booking.context;
+
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.number.Int128;
+import java.math.BigInteger;
+
+/** The unscaled quantity and cash that a row would have, which may be out of range. */
+public record RowTotal(BigInteger quantity, BigInteger cash) {
+    public RowTotal(long quantity, Int128 cash) {
+        this(BigInteger.valueOf(quantity), cash.toBigInteger());
+    }
+
+    public RowTotal addDelta(Delta delta) {
+        return new RowTotal(
+                quantity.add(BigInteger.valueOf(delta.quantity())),
+                cash.add(delta.cash().toBigInteger()));
+    }
+
+    public void rejectIfOutOfRange() {
+        RejectionException.rejectIf(quantity.bitLength() >= Long.SIZE || !Int128.canRepresent(cash), Reason.OVERFLOW);
+    }
+}

@@ -1,5 +1,0 @@
-/** Collections that never pause their thread to grow or to be copied. Owns no thread. */
-@NullMarked
-package io.ruthven.state.collection;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,8 +1,0 @@
-/**
- * Turns the state at one log position into the parts of a cut. The sequencer only creates a {@link
- * io.ruthven.state.cut.CutSource}; all encoding and hashing runs on the render pool.
- */
-@NullMarked
-package io.ruthven.state.cut;
-
-import org.jspecify.annotations.NullMarked;
