@@ -119,6 +119,13 @@ def test_write_syncs_each_new_name(cuts: dict[str, Cut], tmp_path: Path, monkeyp
     assert synced_inodes == [path.stat().st_ino for path in (tmp_path, target, target.parent)]
 
 
+def test_write_refuses_a_url(cuts: dict[str, Cut], tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    with pytest.raises(ValueError, match="is a URL"):
+        cuts["empty"].write_file("gs://example-bucket/book.cut")
+    assert not list(tmp_path.iterdir())
+
+
 def test_write_replaces_only_a_regular_file(cuts: dict[str, Cut], tmp_path: Path) -> None:
     (tmp_path / "archived").write_text("previous")
     (tmp_path / "link").symlink_to("archived")

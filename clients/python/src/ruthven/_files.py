@@ -1,6 +1,7 @@
 """Output files with the guarantees of the command line's."""
 
 import os
+import re
 import stat
 from pathlib import Path
 from uuid import uuid4
@@ -8,6 +9,8 @@ from uuid import uuid4
 
 def write_file(target: Path, data: bytes) -> None:
     """Replaces ``target`` atomically. Its contents and its name are durable on return."""
+    if re.match(r"[A-Za-z][A-Za-z0-9+.-]+:/", target.as_posix()):
+        raise ValueError(f"{target} is a URL, but a local path is required")
     if target.is_symlink() or (target.exists() and not target.is_file()):
         raise FileExistsError(f"{target} is a symbolic link or otherwise not a regular file")
     _create_directories(target.parent)

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.ruthven.cli.framework.Durations;
 import io.ruthven.cli.framework.ErrorReporter;
 import io.ruthven.cli.framework.JsonObject;
+import io.ruthven.client.file.LocalPaths;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.Sha256;
@@ -12,6 +13,7 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.nio.file.Path;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.time.Instant;
@@ -103,6 +105,7 @@ public final class Main {
         CommandRegistry.addCommands(commandLine, arguments);
         return commandLine
                 .registerConverter(OffsetDateTime.class, new Converter<>(EpochMicros::parseTime))
+                .registerConverter(Path.class, new Converter<>(Main::parsePath))
                 .registerConverter(Duration.class, new Converter<>(Durations::parseDuration))
                 .registerConverter(LocalDate.class, new Converter<>(Main::parseDate))
                 .setCaseInsensitiveEnumValuesAllowed(true)
@@ -133,6 +136,14 @@ public final class Main {
             return LocalDate.parse(text);
         } catch (DateTimeParseException e) {
             throw new CommandLine.TypeConversionException("'" + text + "' is not a date; expected YYYY-MM-DD");
+        }
+    }
+
+    private static Path parsePath(String text) {
+        try {
+            return LocalPaths.parsePath(text);
+        } catch (IllegalArgumentException e) {
+            throw new CommandLine.TypeConversionException(e.getMessage());
         }
     }
 

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 
 class MainTest {
@@ -37,6 +39,21 @@ class MainTest {
                     .contains("would overwrite");
         }
         assertThat(file).hasContent("contents");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "backup --output-directory, gs://example-bucket/backup",
+        "eod --trade-date 2026-03-02 --output-directory, gs:/example-bucket/eod",
+        "cut create --output, unknown+scheme://example-bucket/book.cut",
+        "cut verify, file:///book.cut",
+        "load fills fills.csv --results, gs://example-bucket/results.csv"
+    })
+    void refusesAUrlAsAPath(String command, String url) {
+        assertThat(runCommand((Object[]) (command + " " + url).split(" "))
+                        .assertExitStatus(2)
+                        .err())
+                .contains("'" + url + "' is a URL");
     }
 
     @Test

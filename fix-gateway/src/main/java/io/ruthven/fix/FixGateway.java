@@ -103,9 +103,19 @@ public final class FixGateway {
                         settings.sessionSettings,
                         id -> new SessionLog(),
                         new SessionMessageFactory(),
-                        SESSION_QUEUE_CAPACITY);
+                        SESSION_QUEUE_CAPACITY) {
+                    @Override
+                    protected void createSessionInitiators() throws ConfigError {
+                        super.createSessionInitiators();
+                        // Through a proxy, only the first host is reached and verified.
+                        if (!settings.sessionSettings.isSetting(settings.sessionId, Initiator.SETTING_PROXY_TYPE)) {
+                            hosts.attachInitiator(this);
+                        }
+                    }
+                };
         IoFilterChainBuilder security = new TransportSecurity(settings).createChainBuilder();
         connector.setIoFilterChainBuilder(chain -> {
+            hosts.restoreAddresses();
             security.buildFilterChain(chain);
             chain.addLast("reports", filter);
         });
@@ -114,11 +124,6 @@ public final class FixGateway {
         GatewayMetrics metrics = new GatewayMetrics(settings, store, booker, connector::isLoggedOn);
         try (metrics) {
             connector.start();
-            // Through a proxy, only the first host is reached and verified.
-            if (connector instanceof SocketInitiator initiator
-                    && !settings.sessionSettings.isSetting(settings.sessionId, Initiator.SETTING_PROXY_TYPE)) {
-                hosts.attachInitiator(initiator);
-            }
             var unused = refresher.scheduleWithFixedDelay(
                     this::refreshFromCluster, REFRESH_INTERVAL_SECONDS, REFRESH_INTERVAL_SECONDS, TimeUnit.SECONDS);
             commitUntil(() -> stopRequest.isDone() || pipeline.hasFailed(), sequence, pipeline, monitor);

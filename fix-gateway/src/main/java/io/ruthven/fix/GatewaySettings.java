@@ -1,6 +1,7 @@
 package io.ruthven.fix;
 
 import io.ruthven.client.config.ConfigException;
+import io.ruthven.client.file.LocalPaths;
 import io.ruthven.protocol.command.FillId;
 import java.io.IOException;
 import java.io.InputStream;
@@ -95,7 +96,7 @@ public final class GatewaySettings {
         unread.putAll(sessionSettings.getSessionProperties(sessionId, true));
         isAcceptor =
                 readRequired(SessionFactory.SETTING_CONNECTION_TYPE, SessionFactory.ACCEPTOR_CONNECTION_TYPE::equals);
-        storeDirectory = readRequired(FileStoreFactory.SETTING_FILE_STORE_PATH, file::resolveSibling);
+        storeDirectory = readRequired(FileStoreFactory.SETTING_FILE_STORE_PATH, this::resolvePath);
         logonTimeoutSeconds = readOptional(Session.SETTING_LOGON_TIMEOUT, text -> parseInteger(text, Integer.MAX_VALUE))
                 .orElse(DEFAULT_LOGON_TIMEOUT_SECONDS);
         resendTimeoutSeconds = readOptional("RuthvenResendTimeout", text -> parseInteger(text, Integer.MAX_VALUE))
@@ -147,8 +148,8 @@ public final class GatewaySettings {
         metricsAddress = readOptional(
                 "RuthvenMetricsPort", text -> new InetSocketAddress(metricsHost, parseInteger(text, MAX_PORT)));
         tradeDateZone = readOptional("RuthvenTradeDateZone", ZoneId::of);
-        accountMapFile = readOptional("RuthvenAccountMap", file::resolveSibling);
-        symbolMapFile = readOptional("RuthvenSymbolMap", file::resolveSibling);
+        accountMapFile = readOptional("RuthvenAccountMap", this::resolvePath);
+        symbolMapFile = readOptional("RuthvenSymbolMap", this::resolvePath);
         checkUnreadKeys();
         applySessionDefaults();
         new TransportSecurity(this).secureSession();
@@ -197,7 +198,7 @@ public final class GatewaySettings {
         // A rejected message does not complete its chunk, so the next one would not be requested.
         setDefault(Session.SETTING_REQUIRES_ORIG_SENDING_TIME, "N");
         for (String key : TransportSecurity.STORE_KEYS) {
-            readOptional(key, file::resolveSibling)
+            readOptional(key, this::resolvePath)
                     .ifPresent(store -> sessionSettings.setString(sessionId, key, store.toString()));
         }
     }
@@ -245,6 +246,10 @@ public final class GatewaySettings {
         } catch (IllegalArgumentException | DateTimeException e) {
             throw createError(key + "=" + text + " is invalid: " + e.getMessage());
         }
+    }
+
+    private Path resolvePath(String text) {
+        return file.resolveSibling(LocalPaths.parsePath(text));
     }
 
     private static int parseTag(String text) {

@@ -38,6 +38,9 @@ record InstrumentKey(int symbolTag, List<Integer> qualifierTags, Set<Integer> co
     /** Regular, cash, T+1 to T+5 and FX spot next. */
     private static final Set<String> REGULAR_SETTLEMENTS = Set.of("0", "1", "2", "3", "4", "5", "9", "C");
 
+    /** Regular, cash, T+1 and T+2. */
+    private static final Set<String> SPOT_SETTLEMENTS = Set.of("0", "1", "2", "3");
+
     private static final String FUTURE_SETTLEMENT = "6";
 
     /** A week of holidays can delay a settlement that the report calls regular. */
@@ -45,7 +48,7 @@ record InstrumentKey(int symbolTag, List<Integer> qualifierTags, Set<Integer> co
 
     private static final int MAX_UNLABELLED_SETTLEMENT_DAYS = 7;
 
-    private static final Pattern CURRENCY_PAIR = Pattern.compile("([A-Z]{3})/?([A-Z]{3})");
+    private static final Pattern CURRENCY_PAIR = Pattern.compile("([A-Z]{3})[-/._]?([A-Z]{3})");
 
     static InstrumentKey createDefault(int symbolTag, Set<Integer> ignoredTags) {
         return new InstrumentKey(
@@ -93,35 +96,35 @@ record InstrumentKey(int symbolTag, List<Integer> qualifierTags, Set<Integer> co
         }
         String type = findConditionalValue(fields, Tags.SETTL_TYPE, isLeg);
         String date = findConditionalValue(fields, Tags.SETTL_DATE, isLeg);
-        boolean isRegular = REGULAR_SETTLEMENTS.contains(type);
+        boolean mayBeCurrencyForward = mayBeCurrencyForward(fields, isLeg);
+        boolean isRegular = (mayBeCurrencyForward ? SPOT_SETTLEMENTS : REGULAR_SETTLEMENTS).contains(type);
         boolean hasForwardPoints = !isLeg
                 && fields.hasTag(Tags.LAST_FORWARD_POINTS)
                 && fields.getDecimal(Tags.LAST_FORWARD_POINTS).signum() != 0;
-        if (date.isEmpty() && type.isEmpty()) {
-            return hasForwardPoints && conditionalTags.contains(Tags.SETTL_TYPE) && mayBeCurrencyForward(fields, isLeg)
+        if (date.isEmpty()) {
+            if (!type.isEmpty() && !isRegular) {
+                return formatQualifier(Tags.SETTL_TYPE, type);
+            }
+            return hasForwardPoints && mayBeCurrencyForward && conditionalTags.contains(Tags.SETTL_TYPE)
                     ? formatQualifier(Tags.SETTL_TYPE, FUTURE_SETTLEMENT)
                     : "";
         }
-        if (date.isEmpty()) {
-            return isRegular ? "" : formatQualifier(Tags.SETTL_TYPE, type);
-        }
-        LocalDate lastSpotDate =
-                tradeDate.plusDays(isRegular ? MAX_REGULAR_SETTLEMENT_DAYS : MAX_UNLABELLED_SETTLEMENT_DAYS);
-        if ((!isRegular || hasForwardPoints) && mayBeCurrencyForward(fields, isLeg)) {
-            // Without a holiday calendar, a later date may be that of a spot trade or of a forward.
-            lastSpotDate = addWeekday(addWeekday(tradeDate));
-        }
+        // SettlDate overrides SettlType. Without a holiday calendar, a date after T+2 may be that of a forward.
+        LocalDate lastSpotDate = mayBeCurrencyForward
+                ? addWeekday(addWeekday(tradeDate))
+                : tradeDate.plusDays(isRegular ? MAX_REGULAR_SETTLEMENT_DAYS : MAX_UNLABELLED_SETTLEMENT_DAYS);
         return fields.getDate(getSourceTag(Tags.SETTL_DATE, isLeg)).isAfter(lastSpotDate)
                 ? formatQualifier(Tags.SETTL_DATE, date)
                 : "";
     }
 
     private boolean mayBeCurrencyForward(FieldList fields, boolean isLeg) {
+        String securityType = fields.findText(getSourceTag(Tags.SECURITY_TYPE, isLeg));
+        if (securityType.equals("FOR") || securityType.startsWith("FX")) {
+            return !securityType.equals("FXSPOT");
+        }
         Matcher pair = CURRENCY_PAIR.matcher(fields.getText(symbolTag));
-        return pair.matches()
-                && Currencies.isKnownCode(pair.group(1))
-                && Currencies.isKnownCode(pair.group(2))
-                && !fields.findText(getSourceTag(Tags.SECURITY_TYPE, isLeg)).equals("FXSPOT");
+        return pair.lookingAt() && Currencies.isKnownCode(pair.group(1)) && Currencies.isKnownCode(pair.group(2));
     }
 
     private static LocalDate addWeekday(LocalDate date) {

@@ -483,7 +483,7 @@ class ReportBookerTest {
     @CsvSource({
         "195=0.0002,'',false",
         "195=0,'',true",
-        "63=0|195=0.0002,'',true",
+        "63=0|195=0.0002,'',false",
         "195=0.0002,RuthvenIgnoredTags=63,true"
     })
     void forwardPointsWithoutASettlementLackTheSpotKey(String fields, String setting, boolean isSpot) throws Exception {
@@ -536,7 +536,8 @@ class ReportBookerTest {
     @ParameterizedTest
     @CsvSource({
         "64=20260305,true",
-        "63=0|64=20260309,true",
+        "63=0|64=20260305,true",
+        "63=0|64=20260309,false",
         "64=20260305|195=0,true",
         "64=20260306,false",
         "63=6|64=20260309,false",

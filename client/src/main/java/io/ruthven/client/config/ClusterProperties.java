@@ -1,5 +1,6 @@
 package io.ruthven.client.config;
 
+import io.ruthven.client.file.LocalPaths;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -87,7 +88,9 @@ public record ClusterProperties(
                 takeLearners(settings),
                 settings.takeOptional("tls", ClusterProperties::parseBoolean).orElse(requiresTls(replicas)),
                 settings.takeOptional("cluster_id", UUID::fromString).orElse(null),
-                settings.takeOptional("credentials_directory", Function.identity())
+                settings.takeOptional(
+                                "credentials_directory",
+                                path -> LocalPaths.parsePath(path).toString())
                         .orElse(DEFAULT_CREDENTIALS_DIRECTORY),
                 settings.takeOptional("principal", Function.identity()).orElse(DEFAULT_PRINCIPAL),
                 serverSettings);
