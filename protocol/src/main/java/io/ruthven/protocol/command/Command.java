@@ -30,6 +30,11 @@ public sealed interface Command
                 ResetLogTime,
                 Resend,
                 Checkpoint,
+                StartSharding,
+                RegisterShard,
+                AssignCopy,
+                SliceReport,
+                HeaderReport,
                 ChecksumReport {
     CommandType getType();
 

@@ -46,7 +46,12 @@ public enum CommandType {
     DELETE_UNUSED_HISTORY(49, Category.ADMINISTRATION, 3),
     FREEZE_DATES(50, Category.ADMINISTRATION, 2),
     RESEND(51, Category.INTERNAL, 3),
-    RESET_LOG_TIME(55, Category.ADMINISTRATION, 2);
+    RESET_LOG_TIME(55, Category.ADMINISTRATION, 2),
+    START_SHARDING(70, Category.INTERNAL, 4),
+    REGISTER_SHARD(71, Category.SHARD, 4),
+    ASSIGN_COPY(72, Category.INTERNAL, 4),
+    SLICE_REPORT(74, Category.SHARD, 4),
+    HEADER_REPORT(75, Category.INTERNAL, 4);
 
     /** The unit of authorization. */
     public enum Category {
@@ -56,6 +61,8 @@ public enum CommandType {
         CUT,
         /** Issued by an administrator. */
         ADMINISTRATION,
+        /** Issued by a shard server, under its own ID. */
+        SHARD,
         /** Issued by a replica, never through a client session. */
         INTERNAL
     }
@@ -116,6 +123,7 @@ public enum CommandType {
             case PUT_INSTRUMENT, PUT_ACCOUNT, MARKS_CHUNK, COMMIT_MARKS, COMMIT_DATED_MARKS -> true;
             case RESTORE_MARKS, DELETE_HISTORY, CREATE_PAST_CUT, DESCRIBE_CUT, ADVANCE_LOG_TIME -> false;
             case GENESIS, RESET_LOG_TIME, CHECKPOINT, CHECKSUM_REPORT, RESEND -> false;
+            case START_SHARDING, REGISTER_SHARD, ASSIGN_COPY, SLICE_REPORT, HEADER_REPORT -> false;
         };
     }
 
@@ -166,6 +174,11 @@ public enum CommandType {
             case GENESIS -> Genesis.decodeBody(reader);
             case CHECKPOINT -> new Checkpoint();
             case RESET_LOG_TIME -> new ResetLogTime();
+            case START_SHARDING -> StartSharding.decodeBody(reader);
+            case REGISTER_SHARD -> RegisterShard.decodeBody(reader);
+            case ASSIGN_COPY -> AssignCopy.decodeBody(reader);
+            case SLICE_REPORT -> SliceReport.decodeBody(reader);
+            case HEADER_REPORT -> HeaderReport.decodeBody(reader);
             case RESEND -> Resend.decodeBody(reader);
             case CHECKSUM_REPORT -> ChecksumReport.decodeBody(reader);
         });

@@ -43,6 +43,11 @@ final class Fields {
         checkRange(field, value, 1, Integer.MAX_VALUE);
     }
 
+    /** The wire format has one byte for the ID of a server. */
+    static void checkShardId(int value) {
+        checkRange("shard_id", value, 1, 0xFF);
+    }
+
     static void checkPositive(String field, BigDecimal value) {
         if (value.signum() <= 0) {
             throw new InvalidCommandException(field + " " + value.toPlainString() + " must be positive");
@@ -152,7 +157,7 @@ final class Fields {
         throw new InvalidCommandException(Reason.OVERFLOW, field + " " + value + " exceeds " + bitCount + " bits");
     }
 
-    private static void checkText(String field, String value, int minBytes, int maxBytes) {
+    static void checkText(String field, String value, int minBytes, int maxBytes) {
         int byteCount = value.getBytes(StandardCharsets.UTF_8).length;
         if (byteCount < minBytes || byteCount > maxBytes) {
             throw new InvalidCommandException(

@@ -18,7 +18,9 @@ public enum ErrorCode {
     CUT_EXPIRED(false),
     NOT_FOUND(false),
     /** The request is valid but the cluster's state does not permit it. */
-    FAILED_PRECONDITION(false);
+    FAILED_PRECONDITION(false),
+    /** The server holds no copy of the requested slice. */
+    NOT_ASSIGNED(true);
 
     private final boolean retryable;
 

@@ -53,6 +53,20 @@ public record Frame(long requestId, Message message) {
         new Type(6, TransferLeadership.class, in -> new TransferLeadership(in.readUnsignedByte())),
         new Type(7, GetCutPart.class, in -> new GetCutPart(in.readVarLong(), readCount(in))),
         new Type(8, GetCutManifest.class, in -> new GetCutManifest(in.readVarLong())),
+        new Type(23, Request.GetCutRoot.class, in -> new Request.GetCutRoot(in.readVarLong())),
+        new Type(
+                24,
+                Request.GetPieceLayout.class,
+                in -> new Request.GetPieceLayout(Watermark.decode(in), readCount(in))),
+        new Type(
+                25,
+                Request.GetPiecePart.class,
+                in -> new Request.GetPiecePart(in.readVarLong(), readCount(in), readCount(in))),
+        new Type(
+                26,
+                Request.SubscribeToFeed.class,
+                in -> new Request.SubscribeToFeed(
+                        Watermark.decode(in), readCount(in), in.readList(ByteReader::readUnsignedByte))),
         new Type(9, ListFiles.class, in -> new ListFiles(in.readVarLong())),
         new Type(10, FetchFile.class, in -> new FetchFile(in.readString(), in.readVarLong(), readCount(in))),
         new Type(67, Data.class, Frame::readData),

@@ -135,6 +135,44 @@ public sealed interface Request extends Message {
         }
     }
 
+    /** Answered by a replica with {@link Response.Data} that holds a {@code CutRoot}, once the log has confirmed it. */
+    record GetCutRoot(long position) implements Request {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            writer.writeVarLong(position);
+        }
+    }
+
+    /**
+     * Answered by {@link Response.Data} that holds a {@code PieceLayout}, once the server has reached the cut.
+     *
+     * @param cut the cut's position, with its term if the client knows it
+     */
+    record GetPieceLayout(Watermark cut, int pieceIndex) implements Request {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            cut.encode(writer);
+            writer.writeVarLong(pieceIndex);
+        }
+    }
+
+    /** Answered by {@link Response.Data} as soon as the part is rendered. */
+    record GetPiecePart(long position, int pieceIndex, int partIndex) implements Request {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            writer.writeVarLong(position).writeVarLong(pieceIndex).writeVarLong(partIndex);
+        }
+    }
+
+    /** Answered without end by {@link Response.Answer} fragments that each hold a {@code FeedPage} of {@code slices}. */
+    record SubscribeToFeed(Watermark after, int sliceCount, List<Integer> slices) implements Request {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            after.encode(writer);
+            writer.writeVarLong(sliceCount).writeList(slices, (slice, output) -> output.writeByte(slice));
+        }
+    }
+
     /** Lists the files of the newest checkpoint at or above {@code minIndex}; answered by {@link Response.Data}. */
     record ListFiles(long minIndex) implements Request {
         @Override

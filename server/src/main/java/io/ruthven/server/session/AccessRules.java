@@ -43,7 +43,7 @@ public final class AccessRules {
             case TRADE -> role == Role.GATEWAY || role == Role.ADMINISTRATOR;
             case CUT -> role == Role.READER || role == Role.ADMINISTRATOR;
             case ADMINISTRATION -> role == Role.ADMINISTRATOR;
-            case INTERNAL -> false;
+            case SHARD, INTERNAL -> false;
         };
     }
 

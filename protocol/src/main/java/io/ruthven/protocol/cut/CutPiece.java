@@ -1,0 +1,35 @@
+package io.ruthven.protocol.cut;
+
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.Sha256;
+import io.ruthven.protocol.slice.PieceHash;
+import io.ruthven.protocol.slice.Slices;
+import java.util.List;
+
+/** The header, the reference data or one slice of a cut of format 2. */
+public record CutPiece(List<CutPart> parts) {
+    private static final int BOUNDARY_SHIFT = 53;
+
+    public CutPiece {
+        parts = List.copyOf(parts);
+    }
+
+    /** Returns whether a part of accounts, instruments or marks ends after {@code id}, which holds for 1 ID in 2,048. */
+    public static boolean endsPart(int id) {
+        return Slices.mixBits(id) >>> BOUNDARY_SHIFT == 0;
+    }
+
+    /** Returns the part count, and the length and SHA-256 of each part. */
+    public byte[] encodeManifest() {
+        ByteWriter writer = new ByteWriter().writeInt(parts.size());
+        for (CutPart part : parts) {
+            writer.writeInt(part.length()).writeRaw(part.digest(), 0, Sha256.DIGEST_BYTES);
+        }
+        return writer.toByteArray();
+    }
+
+    public PieceHash computeHash() {
+        byte[] manifest = encodeManifest();
+        return PieceHash.ofDigest(Sha256.computeDigest(manifest, 0, manifest.length));
+    }
+}

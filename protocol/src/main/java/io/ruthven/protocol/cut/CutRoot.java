@@ -1,0 +1,83 @@
+package io.ruthven.protocol.cut;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.Sha256;
+import io.ruthven.protocol.slice.PieceHash;
+import io.ruthven.protocol.slice.SlicePiece;
+import io.ruthven.protocol.slice.Slices;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The hashes of all pieces of a cut of format 2. The SHA-256 of its encoding is the cut's checksum. */
+public record CutRoot(long position, PieceHash headerHash, PieceHash referenceHash, List<SlicePiece> slices) {
+    public static final int FORMAT_VERSION = 2;
+    public static final int HEADER_PIECE = 0;
+    public static final int REFERENCE_PIECE = 1;
+
+    /** The index of a slice's piece is this plus the slice. */
+    public static final int FIRST_SLICE_PIECE = 2;
+
+    public CutRoot {
+        slices = List.copyOf(slices);
+        checkSliceCount(slices.size());
+        for (int slice = 0; slice < slices.size(); slice++) {
+            if (slices.get(slice).slice() != slice) {
+                throw new MalformedDataException(
+                        "cut root has slice " + slices.get(slice).slice() + " at index " + slice);
+            }
+        }
+    }
+
+    public long getRowCount() {
+        return slices.stream().mapToLong(piece -> piece.summary().rowCount()).sum();
+    }
+
+    public PieceHash getPieceHash(int pieceIndex) {
+        return switch (pieceIndex) {
+            case HEADER_PIECE -> headerHash;
+            case REFERENCE_PIECE -> referenceHash;
+            default -> slices.get(pieceIndex - FIRST_SLICE_PIECE).hash();
+        };
+    }
+
+    /** Returns the checksum in lower-case hexadecimal. */
+    public String computeChecksum() {
+        ByteWriter writer = new ByteWriter();
+        encode(writer);
+        return Sha256.computeHex(writer.toByteArray());
+    }
+
+    public void encode(ByteWriter writer) {
+        writer.writeLong(position).writeLong(getRowCount()).writeInt(slices.size());
+        headerHash.encode(writer);
+        referenceHash.encode(writer);
+        slices.forEach(piece -> piece.encode(writer));
+    }
+
+    public static CutRoot decode(ByteReader reader) {
+        long position = reader.readLong();
+        long rowCount = reader.readLong();
+        int sliceCount = reader.readInt();
+        checkSliceCount(sliceCount);
+        PieceHash headerHash = PieceHash.decode(reader);
+        PieceHash referenceHash = PieceHash.decode(reader);
+        List<SlicePiece> slices = new ArrayList<>();
+        while (slices.size() < sliceCount) {
+            slices.add(SlicePiece.decode(reader));
+        }
+        CutRoot root = new CutRoot(position, headerHash, referenceHash, slices);
+        if (root.getRowCount() != rowCount) {
+            throw new MalformedDataException(
+                    "cut root has row count " + rowCount + ", but its slices have " + root.getRowCount());
+        }
+        return root;
+    }
+
+    private static void checkSliceCount(int sliceCount) {
+        if (!Slices.isValidCount(sliceCount)) {
+            throw new MalformedDataException("cut slice count " + sliceCount + " is not a power of two up to 256");
+        }
+    }
+}

@@ -1,0 +1,28 @@
+package io.ruthven.protocol.feed;
+
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Attributes;
+
+/** Receives changes of rows and accounts in log order. It evaluates no rule and cannot reject. */
+public interface ChangeSink {
+    /**
+     * Adds unscaled quantity and 128-bit cash to a row. Even a change of zero creates a missing row.
+     *
+     * @param key the account and the instrument, packed by {@code RowKey}
+     * @param tradeDate an epoch day, offset by -2^17 for an opening position, as a table of rows takes it
+     * @param scales 256 times the instrument's cash scale, plus its quantity scale
+     */
+    void addDelta(long key, int tradeDate, int scales, long quantity, long cashHigh, long cashLow);
+
+    /** Removes an existing row, whatever its amounts. */
+    void removeRow(long key);
+
+    /** If an existing row was opened on {@code epochDay}, makes that an ordinary trade date. */
+    void clearOpening(long key, int epochDay);
+
+    /** Defines or redefines an account, which keeps its attributes. */
+    void putAccount(Account account);
+
+    /** Does {@link Attributes#withChanges} for an existing account. */
+    void setAttributes(int accountId, Attributes changes);
+}
