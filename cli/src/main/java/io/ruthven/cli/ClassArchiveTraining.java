@@ -1,5 +1,6 @@
 package io.ruthven.cli;
 
+import io.ruthven.runtime.nio.PortReservation;
 import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.http.ReplicaMetrics;
 import io.ruthven.server.process.ReplicaProcess;
@@ -64,8 +65,8 @@ public final class ClassArchiveTraining {
     }
 
     private static void runCommands(Stream<String> commands, Path directory, boolean usesTls) throws IOException {
-        Path configFile =
-                ClusterInitializer.createCluster(directory, List.of(findFreeAddress()), usesTls, SERVER_SETTINGS);
+        ReplicaAddress address = new ReplicaAddress(1, PortReservation.getProcessWide().reserveAddress(), null);
+        Path configFile = ClusterInitializer.createCluster(directory, List.of(address), usesTls, SERVER_SETTINGS);
         ReplicaProcess replica = ReplicaProcess.start(configFile, 1, directory.resolve("data"), new ReplicaMetrics());
         try {
             commands.forEach(command -> runCommand(command, directory));
@@ -82,12 +83,6 @@ public final class ClassArchiveTraining {
         StringWriter output = new StringWriter();
         if (Main.runCommand(new PrintWriter(output), new PrintWriter(output), arguments) != 0) {
             throw new IllegalStateException("'" + command + "' failed: " + output);
-        }
-    }
-
-    private static ReplicaAddress findFreeAddress() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
-            return new ReplicaAddress(1, (InetSocketAddress) socket.getLocalSocketAddress(), null);
         }
     }
 }

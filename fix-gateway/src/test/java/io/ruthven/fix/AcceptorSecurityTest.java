@@ -39,7 +39,7 @@ class AcceptorSecurityTest {
     @Test
     @Timeout(60)
     void closesAConnectionWithoutALogon() throws Exception {
-        int port = GatewayFixture.findFreePort();
+        int port = GatewayFixture.reservePort();
         GatewaySettings settings = GatewayFixture.loadSettings(directory, "SocketAcceptPort=" + port, "LogonTimeout=1");
         RunningGateway gateway = RunningGateway.start(settings, new ModelCluster());
         try (gateway) {

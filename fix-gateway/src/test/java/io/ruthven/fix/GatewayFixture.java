@@ -1,5 +1,6 @@
 package io.ruthven.fix;
 
+import io.ruthven.runtime.nio.PortReservation;
 import io.ruthven.client.HistoryToken;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Command;
@@ -65,11 +66,9 @@ final class GatewayFixture implements Cluster {
         return new FillId(LocalDate.of(2026, 3, 3), 7, text);
     }
 
-    static int findFreePort() throws IOException {
-        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return listener.getLocalPort();
-        }
-    }
+    static int reservePort() {
+ return PortReservation.getProcessWide().reservePort();
+}
 
     static void waitUntil(Callable<Boolean> condition) throws Exception {
         while (!condition.call()) {

@@ -122,7 +122,7 @@ class GatewayStoreTest {
 
     @Test
     void exportsEveryMetricThatAlertRulesUse(@TempDir Path directory) throws Exception {
-        int port = GatewayFixture.findFreePort();
+        int port = GatewayFixture.reservePort();
         store.unbooked.addReports(List.of(createReport("17=E1|"), createReport("17=E2|")));
         store.gaps.addReports(List.of(new StoredReport("range", "cause")));
         GatewayMetrics metrics = new GatewayMetrics(
@@ -148,7 +148,7 @@ class GatewayStoreTest {
     @Test
     @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void stalledRequestDoesNotBlockTheMetricsAndTimesOut(@TempDir Path directory) throws Exception {
-        int port = GatewayFixture.findFreePort();
+        int port = GatewayFixture.reservePort();
         GatewayMetrics metrics = new GatewayMetrics(
                 GatewayFixture.loadSettings(directory, "RuthvenMetricsPort=" + port),
                 store,

@@ -90,7 +90,7 @@ class MissedReportTest {
         LocalTime now = LocalTime.now(ZoneOffset.UTC);
         GatewaySettings settings = GatewayFixture.loadSettings(
                 directory,
-                "SocketAcceptPort=" + GatewayFixture.findFreePort(),
+                "SocketAcceptPort=" + GatewayFixture.reservePort(),
                 "NonStopSession=N",
                 "StartTime=%tT".formatted(now.minusHours(2)),
                 "EndTime=%tT".formatted(now.plusSeconds(4)));

@@ -67,7 +67,7 @@ class TlsSessionTest {
     void acceptsOnlyTheVenuesCertificateAndCompId(
             String keyStoreName, String trustStoreName, String compId, boolean isAccepted, @TempDir Path directory)
             throws Exception {
-        int port = GatewayFixture.findFreePort();
+        int port = GatewayFixture.reservePort();
         RunningGateway gateway =
                 RunningGateway.start(loadSettings(directory, port, trustStoreName), new GatewayFixture());
         try (gateway;
@@ -192,7 +192,7 @@ class TlsSessionTest {
     @Test
     void refusesAMissingTrustStore(@TempDir Path directory) throws Exception {
         GatewaySettings settings = GatewayFixture.loadInitiatorSettings(
-                directory, GatewayFixture.findFreePort(), "SocketUseSSL=Y", "SocketTrustStore=missing.p12");
+                directory, GatewayFixture.reservePort(), "SocketUseSSL=Y", "SocketTrustStore=missing.p12");
         assertThatThrownBy(new FixGateway(settings, new GatewayFixture())::run)
                 .hasMessageContainingAll("SocketTrustStore", "missing.p12");
     }

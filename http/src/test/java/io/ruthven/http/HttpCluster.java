@@ -2,6 +2,7 @@ package io.ruthven.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ruthven.runtime.nio.PortReservation;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.ReferenceDataLoader;
 import io.ruthven.client.RuthvenClient;
@@ -42,7 +43,7 @@ final class HttpCluster implements AutoCloseable {
     HttpCluster(Path directory, int replicaCount, boolean tls, int diskReserveMb) throws IOException {
         configFile = ClusterInitializer.createCluster(
                 directory,
-                findFreeAddresses(replicaCount),
+                reserveAddresses(replicaCount),
                 tls,
                 // Curl does not retry, so a stall of this JVM must not start an election.
                 Map.of(
@@ -108,26 +109,10 @@ final class HttpCluster implements AutoCloseable {
         replicas.forEach(replica -> replica.shutdown(Duration.ofMillis(500)));
     }
 
-    /** Draws from below the ephemeral range, so that no outgoing connection takes a port before its replica binds it. */
-    private static List<ReplicaAddress> findFreeAddresses(int replicaCount) {
-        List<InetSocketAddress> addresses = new Random()
-                .ints(10_000, 32_000)
-                .distinct()
-                .filter(HttpCluster::isFreePort)
-                .limit(2L * replicaCount)
-                .mapToObj(port -> InetSocketAddress.createUnresolved("127.0.0.1", port))
+    private static List<ReplicaAddress> reserveAddresses(int replicaCount) {
+        PortReservation ports = PortReservation.getProcessWide();
+        return IntStream.rangeClosed(1, replicaCount)
+                .mapToObj(id -> new ReplicaAddress(id, ports.reserveAddress(), ports.reserveAddress()))
                 .toList();
-        return IntStream.range(0, replicaCount)
-                .mapToObj(
-                        index -> new ReplicaAddress(index + 1, addresses.get(2 * index), addresses.get(2 * index + 1)))
-                .toList();
-    }
-
-    private static boolean isFreePort(int port) {
-        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return socket.isBound();
-        } catch (IOException e) {
-            return false;
-        }
     }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ruthven.runtime.nio.PortReservation;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
@@ -76,7 +77,7 @@ final class InProcessCluster implements AutoCloseable {
         this.settingsById = settingsById;
         List.of(ADMINISTRATOR, GATEWAY, READER).forEach(this::registerPrincipal);
         for (int id = 1; id <= 3; id++) {
-            addresses.put(id, FreeAddresses.findAddress());
+            addresses.put(id, PortReservation.getProcessWide().reserveAddress());
             disks.put(id, new MemoryDirectory(id));
             registerPrincipal(Principal.ofReplica(id));
         }
@@ -105,7 +106,7 @@ final class InProcessCluster implements AutoCloseable {
     /** Starts a second process as replica {@code id}, with another address and an empty disk. The caller closes it. */
     Platform startDuplicate(int id) {
         Map<Integer, InetSocketAddress> ownAddresses = new TreeMap<>(addresses);
-        ownAddresses.put(id, FreeAddresses.findAddress());
+        ownAddresses.put(id, PortReservation.getProcessWide().reserveAddress());
         Token token = new Token(Principal.ofReplica(id).name());
         return startProcess(id, ClusterConfig.of(ownAddresses, token), new MemoryDirectory(id)).platform;
     }

@@ -1,5 +1,6 @@
 package io.ruthven.cli.local;
 
+import io.ruthven.runtime.nio.PortReservation;
 import io.ruthven.cli.framework.CommandFailedException;
 import io.ruthven.client.config.ReplicaAddress;
 import java.io.IOException;
@@ -60,15 +61,14 @@ final class LoopbackPorts {
         }
     }
 
-    /** Avoids {@code ephemeralRange} if possible: an outgoing connection could take a port before its replica binds it. */
+    /** Reserves the ports until this process exits. A cluster can outlive it, so it avoids {@code ephemeralRange}. */
     static int findFreeBasePort(int replicaCount, String ephemeralRange) {
         int[] bounds = Arrays.stream(ephemeralRange.split("\\s+"))
                 .mapToInt(Integer::parseInt)
                 .toArray();
         IntStream preferred = drawBasePorts().filter(base -> base + PORTS_PER_CLUSTER <= bounds[0] || base > bounds[1]);
         return IntStream.concat(preferred, drawBasePorts())
-                .filter(base -> IntStream.range(base, base + replicaCount)
-                        .allMatch(port -> isFree(port) && isFree(port + HTTP_OFFSET)))
+                .filter(base -> PortReservation.getProcessWide().tryReservePorts(IntStream.range(base, base + replicaCount).flatMap(port -> IntStream.of(port, port + HTTP_OFFSET)).toArray()))
                 .findFirst()
                 .orElseThrow(() -> new CommandFailedException("found no free loopback ports; pass --base-port"));
     }

@@ -1,5 +1,6 @@
 package io.ruthven.server.warmup;
 
+import io.ruthven.runtime.nio.PortReservation;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
@@ -50,6 +51,7 @@ final class InMemoryCluster implements AutoCloseable {
 
     private final WarmUp.Environment environment;
     private final EphemeralCredentials credentials;
+    private final PortReservation ports = new PortReservation();
     private final Map<Integer, InetSocketAddress> addresses = new TreeMap<>();
     private final Map<Integer, MemoryDirectory> directories = new TreeMap<>();
     private final Map<Integer, RunningReplica> replicas = new TreeMap<>();
@@ -73,15 +75,9 @@ final class InMemoryCluster implements AutoCloseable {
                 : EphemeralCredentials.issueTokens(principals, new SecureRandom());
     }
 
-    void startReplicas() throws IOException {
-        while (addresses.size() < REPLICA_COUNT) {
-            try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-                InetSocketAddress address =
-                        new InetSocketAddress(InetAddress.getLoopbackAddress(), socket.getLocalPort());
-                if (!addresses.containsValue(address)) {
-                    addresses.put(addresses.size() + 1, address);
-                }
-            }
+    void startReplicas() {
+        for (int replicaId = 1; replicaId <= REPLICA_COUNT; replicaId++) {
+            addresses.put(replicaId, new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.reservePort()));
         }
         addresses.keySet().forEach(this::startReplica);
     }
@@ -140,6 +136,7 @@ final class InMemoryCluster implements AutoCloseable {
     public void close() {
         termination.complete(null);
         platforms.forEach(Platform::close);
+        ports.close();
     }
 
     private Platform openPlatform(Principal principal) {

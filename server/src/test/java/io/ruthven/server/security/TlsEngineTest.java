@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.util.ReferenceCountUtil;
+import io.ruthven.runtime.nio.PortReservation;
 import io.ruthven.client.config.TlsCredentials;
 import io.ruthven.runtime.Connection;
 import io.ruthven.runtime.ConnectionHandler;
@@ -12,7 +13,6 @@ import io.ruthven.runtime.Platform;
 import io.ruthven.runtime.nio.NioPlatform;
 import io.ruthven.runtime.nio.TlsEngine;
 import io.ruthven.runtime.nio.TlsEngineFactory;
-import io.ruthven.server.FreeAddresses;
 import java.math.BigInteger;
 import java.net.InetSocketAddress;
 import java.security.KeyPair;
@@ -60,7 +60,7 @@ class TlsEngineTest {
 
     private final boolean isClientNative;
     private final boolean isServerNative;
-    private final InetSocketAddress address = FreeAddresses.findAddress();
+    private final InetSocketAddress address = PortReservation.getProcessWide().reserveAddress();
     private final List<Platform> platforms = new ArrayList<>();
     private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
     private final List<TlsEngine> clientEngines = new CopyOnWriteArrayList<>();
