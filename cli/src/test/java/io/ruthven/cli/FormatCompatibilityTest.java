@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.cli.local.LocalCluster;
 import io.ruthven.cli.local.LocalClusterSettings;
+import io.ruthven.cli.testing.ZipArchives;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -34,7 +35,7 @@ class FormatCompatibilityTest {
         Path fixtures = Path.of("src/test/fixtures/" + fixtureName);
         try (LocalCluster cluster =
                 LocalCluster.create(directory.resolve("cluster"), LocalClusterSettings.DEFAULT.withReplicaCount(1))) {
-            extractArchive(
+            ZipArchives.extractAll(
                     fixtures.resolve("data-directory.zip"),
                     cluster.getReplica(1).getDataDirectory());
             cluster.start();
@@ -50,17 +51,6 @@ class FormatCompatibilityTest {
             }
             JsonNode replay = runJson("load", "fills", fixtures.resolve("fills.csv"), "--config", config, "--json");
             assertThat(replay.get("duplicate").asInt()).isEqualTo(8);
-        }
-    }
-
-    private static void extractArchive(Path archive, Path target) throws IOException {
-        try (FileSystem zip = FileSystems.newFileSystem(archive);
-                Stream<Path> entries = Files.walk(zip.getPath("/"))) {
-            for (Path entry : entries.filter(Files::isRegularFile).toList()) {
-                Path file = Path.of(target.toString(), entry.toString());
-                Files.createDirectories(file.getParent());
-                Files.copy(entry, file);
-            }
         }
     }
 }

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Each fixture has the store and the exported bookings of a released gateway. It had received a purchase E1, a short sale
- * E2, a fill E3 of an undefined symbol and a cancel of an unknown fill; release 0.2.0 also a gap fill, and a fill E4
+ * E2, a fill E3 of an undefined symbol and a cancel of an unknown fill; later releases also a gap fill, and a fill E4
  * while the cluster was down. Never regenerate the fixtures from later code.
  */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -37,7 +37,7 @@ class ReleasedStoreTest {
     Path directory;
 
     @ParameterizedTest
-    @CsvSource({"release-0.1.0,7,0,1,1", "release-0.1.0,7,0,1,3", "release-0.2.0,11,1,2,2", "release-0.2.0,11,1,2,3"})
+    @CsvSource({"release-0.1.0,7,0,1,1", "release-0.1.0,7,0,1,3", "release-0.2.0,11,1,2,2", "release-0.2.0,11,1,2,3", "release-0.3.0,11,1,3,3"})
     void storeOpensWholeAndItsFillsStayDuplicatesAndCanBeCancelled(
             String release, int nextInbound, int entryCount, int releasedVersion, int activeVersion) throws Exception {
         cluster.version = releasedVersion;
