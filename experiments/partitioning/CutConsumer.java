@@ -32,10 +32,12 @@ final class CutConsumer implements Link.Handler {
         chunkHashes = new byte[chunks.length][];
         chunkLengths = new int[chunks.length];
         process.openLink(Options.Kind.ROOT, 0, 0, 0, Link.SMALL_BUFFER_BYTES).startReader("read-root", this);
-        process.openLink(Options.Kind.SHARD, shard, 0, 0, Link.MEDIUM_BUFFER_BYTES).startReader("apply", this);
+        process.openLink(Options.Kind.SHARD, shard, 0, 0, Link.MEDIUM_BUFFER_BYTES)
+                .startReader("apply", this);
         for (int replica = 0; replica < options.shardReplicaCount; replica++) {
             for (int stream = 0; stream < options.streamCount; stream++) {
-                process.openLink(Options.Kind.SHARD, shard, replica, 1 + stream, Link.MEDIUM_BUFFER_BYTES).startReader("download", this);
+                process.openLink(Options.Kind.SHARD, shard, replica, 1 + stream, Link.MEDIUM_BUFFER_BYTES)
+                        .startReader("download", this);
             }
         }
         System.gc();
@@ -72,7 +74,8 @@ final class CutConsumer implements Link.Handler {
 
     /** Returns the totals of the downloaded rows less the opening balances, and the byte count. */
     private long[] sumChunks() {
-        long[] totals = IntStream.range(0, chunks.length).parallel()
+        long[] totals = IntStream.range(0, chunks.length)
+                .parallel()
                 .mapToObj(chunk -> RowTable.sumChunk(chunks[chunk], chunkLengths[chunk]))
                 .reduce(RowTable::addVectors)
                 .orElseThrow();
@@ -80,7 +83,8 @@ final class CutConsumer implements Link.Handler {
             throw new IllegalStateException("the cut has " + totals[3] + " rows; expected " + table.rowCount);
         }
         long byteCount = Arrays.stream(chunkLengths).sum();
-        return new long[] {totals[0] - openingScan[4], totals[1] - openingScan[5], totals[2] - openingScan[6], byteCount};
+        return new long[] {totals[0] - openingScan[4], totals[1] - openingScan[5], totals[2] - openingScan[6], byteCount
+        };
     }
 
     private synchronized void setLocalDigest(long cutId, long[] words, Supplier<long[]> totals) {
@@ -100,7 +104,8 @@ final class CutConsumer implements Link.Handler {
             return;
         }
         if (!Arrays.equals(localDigest, confirmedDigest)) {
-            throw new IllegalStateException("the digest of cut " + localDigest[0] + " differs from the confirmed digest");
+            throw new IllegalStateException(
+                    "the digest of cut " + localDigest[0] + " differs from the confirmed digest");
         }
         coordinator.sendLongs(Link.Type.CUT_VERIFIED, localDigest[0]);
         localDigest = null;

@@ -28,6 +28,7 @@ final class DigestBenchmark {
             times.append(String.format(" %.1f", (double) (System.nanoTime() - startNs) / CHANGE_COUNT));
         }
         boolean isEqual = Arrays.equals(table.digest.words, Arrays.copyOf(table.scanRows(), 4));
-        System.out.println("rows=" + rowCount + " digest=" + kind + " equals_scan=" + isEqual + " ns_per_change:" + times);
+        System.out.println(
+                "rows=" + rowCount + " digest=" + kind + " equals_scan=" + isEqual + " ns_per_change:" + times);
     }
 }

@@ -44,11 +44,14 @@ final class Gateway implements Link.Handler {
     @Override
     public void handleFrame(Link.Type type, ByteBuffer frame) throws InterruptedException {
         switch (type) {
-            case SET_LOAD -> load = new Load((double) frame.getLong() / sources.size(), (int) frame.getLong(), frame.getLong());
+            case SET_LOAD ->
+                load = new Load((double) frame.getLong() / sources.size(), (int) frame.getLong(), frame.getLong());
             case GET_LATENCY -> {
                 long[] counts = latency.takeCounts();
                 long nowNs = System.nanoTime();
-                ByteBuffer reply = coordinator.beginFrame(Link.Type.LATENCY, 8 + 8 * counts.length).putLong(nowNs - lastSampleNs);
+                ByteBuffer reply = coordinator
+                        .beginFrame(Link.Type.LATENCY, 8 + 8 * counts.length)
+                        .putLong(nowNs - lastSampleNs);
                 for (long count : counts) {
                     reply.putLong(count);
                 }
@@ -70,7 +73,8 @@ final class Gateway implements Link.Handler {
             long[] totals = new long[4];
             int batchIndex = 0;
             for (int cut = 0; cut < positions.length; cut++) {
-                while (batchIndex < source.acknowledged.size() && source.acknowledged.get(batchIndex).lastPosition <= positions[cut]) {
+                while (batchIndex < source.acknowledged.size()
+                        && source.acknowledged.get(batchIndex).lastPosition <= positions[cut]) {
                     totals = RowTable.addVectors(totals, source.acknowledged.get(batchIndex++).totals);
                 }
                 for (int index = 0; index < 4; index++) {
@@ -125,14 +129,16 @@ final class Gateway implements Link.Handler {
                 }
                 if (fillCount < Workload.MAX_BATCH_FILLS) {
                     // The jitter keeps the sources from synchronizing with the root's interval.
-                    LockSupport.parkNanos(nowNs + (long) (current.sendIntervalNs * random.nextDouble(0.8, 1.2)) - System.nanoTime());
+                    LockSupport.parkNanos(
+                            nowNs + (long) (current.sendIntervalNs * random.nextDouble(0.8, 1.2)) - System.nanoTime());
                 }
             }
         }
 
         /** One fill in 100 repeats a uniformly chosen earlier fill of this source. */
         private void sendBatch(int mode, int fillCount, long firstNs, long lastNs) {
-            ByteBuffer frame = leader.beginFrame(Link.Type.BATCH, 4 + fillCount * Workload.FILL_BYTES).putInt(mode);
+            ByteBuffer frame = leader.beginFrame(Link.Type.BATCH, 4 + fillCount * Workload.FILL_BYTES)
+                    .putInt(mode);
             long[] totals = {0, 0, 0, fillCount};
             long retryChecksum = 0;
             for (int index = 0; index < fillCount; index++) {
@@ -161,7 +167,8 @@ final class Gateway implements Link.Handler {
                 isOrdered &= frame.getLong() < firstPosition + index;
             }
             if (retryChecksum != batch.retryChecksum || firstPosition > 0 && !isOrdered) {
-                throw new IllegalStateException("the acknowledgement at " + firstPosition + " has wrong duplicates or positions");
+                throw new IllegalStateException(
+                        "the acknowledgement at " + firstPosition + " has wrong duplicates or positions");
             }
             // A batch of mode NONE counts with the next ordered batch, because no cut is requested between the two.
             unorderedTotals = RowTable.addVectors(unorderedTotals, batch.totals);
@@ -171,7 +178,8 @@ final class Gateway implements Link.Handler {
                 unorderedTotals = new long[4];
             }
             for (int sample = 0; sample < LATENCY_SAMPLES_PER_BATCH; sample++) {
-                long scheduledNs = batch.firstNs + (batch.lastNs - batch.firstNs) * (2 * sample + 1) / (2 * LATENCY_SAMPLES_PER_BATCH);
+                long scheduledNs = batch.firstNs
+                        + (batch.lastNs - batch.firstNs) * (2 * sample + 1) / (2 * LATENCY_SAMPLES_PER_BATCH);
                 latency.recordLatency(nowNs - scheduledNs, (batch.fillCount + sample) / LATENCY_SAMPLES_PER_BATCH);
             }
             acknowledgedCount += batch.fillCount;

@@ -70,7 +70,8 @@ final class GroupReplica implements Link.Handler {
         ringWaits = process.monitor.addHistogram("ring_wait");
         log = new LogWriter(process, "log", 1, this::handleSynced);
         history = new LogWriter(process, "history", 512 << 10, count -> {});
-        boolean dropsChange = options.fault.equals("drop_on_all") || options.fault.equals("drop_on_one") && role.replica() == 2;
+        boolean dropsChange =
+                options.fault.equals("drop_on_all") || options.fault.equals("drop_on_one") && role.replica() == 2;
         faultPosition = dropsChange ? 10_000 : -1;
         int shardReplica = role.replica() - options.getFirstFeedingReplica();
         shards = new Link[shardReplica < 0 ? 0 : options.shardCount];
@@ -107,7 +108,8 @@ final class GroupReplica implements Link.Handler {
             });
         }
         for (int connection = 0; connection < options.connectionCount; connection++) {
-            Link gateway = process.openLink(Options.Kind.GATEWAY, role.index(), 0, connection, Link.MEDIUM_BUFFER_BYTES);
+            Link gateway =
+                    process.openLink(Options.Kind.GATEWAY, role.index(), 0, connection, Link.MEDIUM_BUFFER_BYTES);
             gateway.startReader("read-gateway", (type, frame) -> handleBatch(gateway, frame));
         }
     }
@@ -240,8 +242,13 @@ final class GroupReplica implements Link.Handler {
     private void publishOrder(Order order) {
         committedOrders.add(order);
         for (int follower = 1; follower < Options.REPLICA_COUNT; follower++) {
-            peers[follower].queueLongs(order.cutId == 0 ? PIGGYBACK_DELAY_NS : 0, Link.Type.ORDER,
-                    order.length, order.endPosition, order.cutId, order.cutKind);
+            peers[follower].queueLongs(
+                    order.cutId == 0 ? PIGGYBACK_DELAY_NS : 0,
+                    Link.Type.ORDER,
+                    order.length,
+                    order.endPosition,
+                    order.cutId,
+                    order.cutKind);
         }
     }
 
@@ -251,7 +258,8 @@ final class GroupReplica implements Link.Handler {
         }
         while (appliedLength < order.length) {
             Batch batch = isLeader ? batches.remove() : null;
-            long endLength = isLeader ? batch.endLength : Math.min(order.length, appliedLength + Workload.MAX_BATCH_FILLS);
+            long endLength =
+                    isLeader ? batch.endLength : Math.min(order.length, appliedLength + Workload.MAX_BATCH_FILLS);
             long firstPosition = order.endPosition - (order.length - appliedLength) + 1;
             int fillCount = (int) (endLength - appliedLength);
             for (int index = 0; index < fillCount; index += PREFETCH_FILLS) {
@@ -259,7 +267,8 @@ final class GroupReplica implements Link.Handler {
             }
             if (isLeader) {
                 ByteBuffer ack = batch.gateway.beginFrame(Link.Type.ACK, 8 + duplicates.position());
-                ack.putLong(order.cutKind == LOCAL_ORDER ? -firstPosition : firstPosition).put(duplicates.flip());
+                ack.putLong(order.cutKind == LOCAL_ORDER ? -firstPosition : firstPosition)
+                        .put(duplicates.flip());
                 batch.gateway.sendFrame();
             }
             duplicates.clear();
@@ -288,7 +297,8 @@ final class GroupReplica implements Link.Handler {
         for (int index = 0; index < fillCount; index++) {
             int offset = getRingOffset(appliedLength + firstIndex + index);
             long position = firstPosition + firstIndex + index;
-            long originalPosition = ids.putIfAbsent(hashes[index], ring.getLong(offset), ring.getLong(offset + 8), position);
+            long originalPosition =
+                    ids.putIfAbsent(hashes[index], ring.getLong(offset), ring.getLong(offset + 8), position);
             if (originalPosition != 0) {
                 duplicates.putInt(firstIndex + index).putLong(originalPosition);
                 continue;
@@ -308,7 +318,9 @@ final class GroupReplica implements Link.Handler {
         historyRecords.clear();
         for (int shard = 0; shard < shards.length; shard++) {
             if (changes[shard].position() > 0) {
-                shards[shard].beginFrame(Link.Type.CHANGES, changes[shard].position()).put(changes[shard].flip());
+                shards[shard]
+                        .beginFrame(Link.Type.CHANGES, changes[shard].position())
+                        .put(changes[shard].flip());
                 shards[shard].queueFrame(options.shuffleDelayNs);
                 changes[shard].clear();
             }

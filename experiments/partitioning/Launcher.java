@@ -17,7 +17,9 @@ final class Launcher {
     /** Arguments: MATRIX HOST_INDEX DATA_DIRECTORY OUTPUT_DIRECTORY FIRST_PORT-LAST_PORT HOST... */
     public static void main(String[] arguments) throws Exception {
         int hostIndex = Integer.parseInt(arguments[1]);
-        int[] ports = Arrays.stream(arguments[4].split("-")).mapToInt(Integer::parseInt).toArray();
+        int[] ports = Arrays.stream(arguments[4].split("-"))
+                .mapToInt(Integer::parseInt)
+                .toArray();
         String hosts = String.join(",", Arrays.copyOfRange(arguments, 5, arguments.length));
         List<String> defaults = List.of();
         int runIndex = 0;
@@ -45,9 +47,18 @@ final class Launcher {
             long heapMb = getHeapBytes(options, role) >> 20;
             List<String> command = new ArrayList<>(List.of(
                     Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                    "-Xms" + heapMb + "m", "-Xmx" + heapMb + "m", "-Xmn64m", "-XX:MaxDirectMemorySize=1g",
-                    "-XX:+UseParallelGC", "-XX:ParallelGCThreads=4", "-XX:+UseTransparentHugePages", "-XX:-UsePerfData",
-                    "-cp", System.getProperty("java.class.path"), RoleProcess.class.getName(), Integer.toString(role.id())));
+                    "-Xms" + heapMb + "m",
+                    "-Xmx" + heapMb + "m",
+                    "-Xmn64m",
+                    "-XX:MaxDirectMemorySize=1g",
+                    "-XX:+UseParallelGC",
+                    "-XX:ParallelGCThreads=4",
+                    "-XX:+UseTransparentHugePages",
+                    "-XX:-UsePerfData",
+                    "-cp",
+                    System.getProperty("java.class.path"),
+                    RoleProcess.class.getName(),
+                    Integer.toString(role.id())));
             command.addAll(settings);
             boolean isCoordinator = role.kind() == Options.Kind.COORDINATOR;
             File output = new File(outputDirectory, isCoordinator ? options.name + ".txt" : "errors.log");
@@ -62,10 +73,11 @@ final class Launcher {
     }
 
     private static long getHeapBytes(Options options, Options.Role role) {
-        return (160L << 20) + switch (role.kind()) {
-            case GROUP -> 24L * options.idCapacity + 8L * IdTable.getSlotCount(options.idCapacity);
-            case SHARD, CONSUMER -> 80L * options.rowCount / options.shardCount;
-            default -> 0;
-        };
+        return (160L << 20)
+                + switch (role.kind()) {
+                    case GROUP -> 24L * options.idCapacity + 8L * IdTable.getSlotCount(options.idCapacity);
+                    case SHARD, CONSUMER -> 80L * options.rowCount / options.shardCount;
+                    default -> 0;
+                };
     }
 }

@@ -18,9 +18,33 @@ final class Link {
     private static final long NO_DEADLINE = Long.MAX_VALUE;
 
     enum Type {
-        BATCH, ACK, APPEND, PROGRESS, REPORT, ORDER, CHANGES, MARKER, CHUNK, DIGEST, CONFIRM, CREATE_CUT, CUT_ORDERED,
-        CUT_RECEIVED, CUT_VERIFIED, CUT_TOTALS, READY, SET_LOAD, SET_INTERVAL, GET_LATENCY, LATENCY,
-        GET_RESOURCES, RESOURCES, GET_TOTALS, TOTALS, SCAN_ROWS, SCANNED;
+        BATCH,
+        ACK,
+        APPEND,
+        PROGRESS,
+        REPORT,
+        ORDER,
+        CHANGES,
+        MARKER,
+        CHUNK,
+        DIGEST,
+        CONFIRM,
+        CREATE_CUT,
+        CUT_ORDERED,
+        CUT_RECEIVED,
+        CUT_VERIFIED,
+        CUT_TOTALS,
+        READY,
+        SET_LOAD,
+        SET_INTERVAL,
+        GET_LATENCY,
+        LATENCY,
+        GET_RESOURCES,
+        RESOURCES,
+        GET_TOTALS,
+        TOTALS,
+        SCAN_ROWS,
+        SCANNED;
 
         static final Type[] VALUES = values();
     }
@@ -146,7 +170,8 @@ final class Link {
         int offset = 0;
         while (input.position() - offset >= HEADER_BYTES && input.position() - offset >= input.getInt(offset)) {
             int end = offset + input.getInt(offset);
-            handler.handleFrame(Type.VALUES[input.getInt(offset + 4)], frame.limit(end).position(offset + HEADER_BYTES));
+            handler.handleFrame(
+                    Type.VALUES[input.getInt(offset + 4)], frame.limit(end).position(offset + HEADER_BYTES));
             offset = end;
         }
         if (offset > 0) {

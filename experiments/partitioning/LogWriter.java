@@ -46,7 +46,8 @@ final class LogWriter {
         });
     }
 
-    synchronized void appendBytes(ByteBuffer source, int offset, int byteCount, long count) throws InterruptedException {
+    synchronized void appendBytes(ByteBuffer source, int offset, int byteCount, long count)
+            throws InterruptedException {
         while (pending.remaining() < byteCount) {
             wait();
         }
@@ -87,6 +88,8 @@ final class LogWriter {
     }
 
     private static ByteBuffer allocateAlignedBuffer() {
-        return ByteBuffer.allocateDirect(BUFFER_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES).slice(0, BUFFER_BYTES);
+        return ByteBuffer.allocateDirect(BUFFER_BYTES + BLOCK_BYTES)
+                .alignedSlice(BLOCK_BYTES)
+                .slice(0, BUFFER_BYTES);
     }
 }

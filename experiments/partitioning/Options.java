@@ -11,14 +11,33 @@ import java.util.Map;
 final class Options {
     static final int REPLICA_COUNT = 3;
 
-    enum Kind { GATEWAY, GROUP, SHARD, CONSUMER, ROOT, COORDINATOR }
+    enum Kind {
+        GATEWAY,
+        GROUP,
+        SHARD,
+        CONSUMER,
+        ROOT,
+        COORDINATOR
+    }
 
     /** The acknowledgement path. NONE bypasses the root: with several groups it gives no global positions. */
-    enum Mode { NONE, PLAIN, OVERLAP, DIRECT }
+    enum Mode {
+        NONE,
+        PLAIN,
+        OVERLAP,
+        DIRECT
+    }
 
-    enum CutKind { DIGEST, FULL }
+    enum CutKind {
+        DIGEST,
+        FULL
+    }
 
-    enum DigestKind { NONE, MURMUR128, SHA256 }
+    enum DigestKind {
+        NONE,
+        MURMUR128,
+        SHA256
+    }
 
     record Role(int id, Kind kind, int index, int replica, int hostIndex) {
         String getName() {
@@ -27,7 +46,14 @@ final class Options {
     }
 
     /** {@code length} is a number of seconds if {@code cutKind} is null, and otherwise a number of cuts. */
-    record Phase(String text, String rate, double length, Mode mode, CutKind cutKind, long sendIntervalNs, long rootIntervalNs) {}
+    record Phase(
+            String text,
+            String rate,
+            double length,
+            Mode mode,
+            CutKind cutKind,
+            long sendIntervalNs,
+            long rootIntervalNs) {}
 
     private final Map<String, String> values = new HashMap<>();
     final List<Role> roles = new ArrayList<>();
@@ -107,7 +133,12 @@ final class Options {
             if (mode == Mode.NONE && cutKind != null) {
                 throw new IllegalArgumentException("phase is " + text + "; mode none cannot order cuts");
             }
-            phases.add(new Phase(text, parts[0], Double.parseDouble(parts[1]), mode, cutKind,
+            phases.add(new Phase(
+                    text,
+                    parts[0],
+                    Double.parseDouble(parts[1]),
+                    mode,
+                    cutKind,
                     overrides.length > 1 ? Long.parseLong(overrides[1]) * 1000 : sendIntervalNs,
                     overrides.length > 2 ? Long.parseLong(overrides[2]) * 1000 : rootIntervalNs));
         }
@@ -117,7 +148,8 @@ final class Options {
     private void addRoles(Kind kind, int count, int replicaCount, String hostOption) {
         List<Integer> hostIndexes = new ArrayList<>();
         for (String range : takeString(hostOption, "0").split(",")) {
-            int[] bounds = Arrays.stream(range.split("-")).mapToInt(Integer::parseInt).toArray();
+            int[] bounds =
+                    Arrays.stream(range.split("-")).mapToInt(Integer::parseInt).toArray();
             for (int hostIndex = bounds[0]; hostIndex <= bounds[bounds.length - 1]; hostIndex++) {
                 hostIndexes.add(hostIndex);
             }

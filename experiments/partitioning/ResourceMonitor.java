@@ -53,7 +53,8 @@ final class ResourceMonitor {
             long[] counts = histogram.takeCounts();
             long count = Arrays.stream(counts).sum();
             if (count > 0) {
-                text.append(String.format(" %1$s_count=%2$d %1$s_p50=%3$.2f %1$s_p99=%4$.2f",
+                text.append(String.format(
+                        " %1$s_count=%2$d %1$s_p50=%3$.2f %1$s_p99=%4$.2f",
                         name, count, Histogram.getPercentileMs(counts, 50), Histogram.getPercentileMs(counts, 99)));
             }
         });

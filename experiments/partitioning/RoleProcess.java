@@ -66,13 +66,14 @@ final class RoleProcess {
                 roleHandler.get().handleFrame(type, frame);
             }
         });
-        roleHandler.complete(switch (role.kind()) {
-            case GATEWAY -> new Gateway(this);
-            case GROUP -> new GroupReplica(this);
-            case SHARD -> new ShardReplica(this);
-            case CONSUMER -> new CutConsumer(this);
-            default -> new RootReplica(this);
-        });
+        roleHandler.complete(
+                switch (role.kind()) {
+                    case GATEWAY -> new Gateway(this);
+                    case GROUP -> new GroupReplica(this);
+                    case SHARD -> new ShardReplica(this);
+                    case CONSUMER -> new CutConsumer(this);
+                    default -> new RootReplica(this);
+                });
         control.sendLongs(Link.Type.READY);
         Thread.sleep(Long.MAX_VALUE);
     }
@@ -81,7 +82,8 @@ final class RoleProcess {
     Link openLink(Options.Kind kind, int index, int replica, int channelId, int bufferBytes) throws Exception {
         Options.Role peer = options.getRole(kind, index, replica);
         if (peer.id() < role.id()) {
-            SocketChannel channel = getAccepted(peer.id() << 8 | channelId).get(options.startTimeoutSeconds, TimeUnit.SECONDS);
+            SocketChannel channel =
+                    getAccepted(peer.id() << 8 | channelId).get(options.startTimeoutSeconds, TimeUnit.SECONDS);
             return new Link(channel, peer.getName(), bufferBytes);
         }
         long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(options.startTimeoutSeconds);
@@ -109,13 +111,15 @@ final class RoleProcess {
     }
 
     static Thread startThread(String name, Task task) {
-        Thread thread = new Thread(() -> {
-            try {
-                task.run();
-            } catch (Exception e) {
-                throw new IllegalStateException(e);
-            }
-        }, name);
+        Thread thread = new Thread(
+                () -> {
+                    try {
+                        task.run();
+                    } catch (Exception e) {
+                        throw new IllegalStateException(e);
+                    }
+                },
+                name);
         thread.start();
         return thread;
     }

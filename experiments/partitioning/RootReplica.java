@@ -15,7 +15,8 @@ final class RootReplica implements Link.Handler {
     private static final int DIGEST_WORDS = 6;
 
     /** {@code orders} has one element per group, which is null if the entry has neither its fills nor a cut. */
-    private record Entry(long index, boolean isDirect, long cutId, long position, long[][] orders, List<long[]> digests) {}
+    private record Entry(
+            long index, boolean isDirect, long cutId, long position, long[][] orders, List<long[]> digests) {}
 
     private final Options options;
     private final boolean isLeader;
@@ -58,13 +59,15 @@ final class RootReplica implements Link.Handler {
         for (int shard = 0; shard < consumers.length; shard++) {
             consumers[shard] = process.openLink(Options.Kind.CONSUMER, shard, 0, 0, Link.SMALL_BUFFER_BYTES);
             for (int replica = 0; replica < options.shardReplicaCount; replica++) {
-                process.openLink(Options.Kind.SHARD, shard, replica, 0, Link.SMALL_BUFFER_BYTES).startReader("read-shard", this);
+                process.openLink(Options.Kind.SHARD, shard, replica, 0, Link.SMALL_BUFFER_BYTES)
+                        .startReader("read-shard", this);
             }
         }
         for (int replica = 1; replica < Options.REPLICA_COUNT && isLeader; replica++) {
             int follower = replica;
             peers[follower] = process.openLink(Options.Kind.ROOT, 0, follower, 0, Link.SMALL_BUFFER_BYTES);
-            peers[follower].startReader("read-follower", (type, frame) -> updateDurableIndex(follower, frame.getLong()));
+            peers[follower].startReader(
+                    "read-follower", (type, frame) -> updateDurableIndex(follower, frame.getLong()));
         }
         if (!isLeader) {
             peers[0] = process.openLink(Options.Kind.ROOT, 0, 0, 0, Link.SMALL_BUFFER_BYTES);
@@ -146,7 +149,8 @@ final class RootReplica implements Link.Handler {
             if (length > orderedLengths[group] || cutId != 0) {
                 position += length - orderedLengths[group];
                 orderedLengths[group] = length;
-                orders[group] = new long[] {orderCounts[group]++, isDirectEntry ? 1 : 2, length, position, cutId, cutKind};
+                orders[group] =
+                        new long[] {orderCounts[group]++, isDirectEntry ? 1 : 2, length, position, cutId, cutKind};
             }
         }
         List<long[]> digests = new ArrayList<>();

@@ -39,7 +39,8 @@ final class RowDigest {
 
     private void addMurmurHash(long sign, long key, long quantity, long cash) {
         long first = Long.rotateLeft(Long.rotateLeft(key * MURMUR_C1, 31) * MURMUR_C2, 27) * 5 + 0x52dce729;
-        long second = (Long.rotateLeft(Long.rotateLeft(quantity * MURMUR_C2, 33) * MURMUR_C1, 31) + first) * 5 + 0x38495ab5;
+        long second =
+                (Long.rotateLeft(Long.rotateLeft(quantity * MURMUR_C2, 33) * MURMUR_C1, 31) + first) * 5 + 0x38495ab5;
         first ^= Long.rotateLeft(cash * MURMUR_C1, 31) * MURMUR_C2 ^ 24;
         second ^= 24;
         first += second;
@@ -50,7 +51,8 @@ final class RowDigest {
     }
 
     private void addSha256Hash(long sign, long key, long quantity, long cash) {
-        sha256.update(input.putLong(0, key).putLong(8, quantity).putLong(16, cash).array());
+        sha256.update(
+                input.putLong(0, key).putLong(8, quantity).putLong(16, cash).array());
         try {
             sha256.digest(output.array(), 0, 32);
         } catch (DigestException e) {

@@ -49,7 +49,8 @@ final class RowTable {
         savedEpochs = new AtomicIntegerArray(chunkCount * CHUNK_ROWS / PAGE_ROWS);
         slots = new int[IdTable.getSlotCount(rowCount)];
         IntStream.range(0, rowCount).parallel().forEach(row -> {
-            long key = Workload.getKey(row / Workload.ROWS_PER_ACCOUNT * shardCount + shard, row % Workload.ROWS_PER_ACCOUNT);
+            long key = Workload.getKey(
+                    row / Workload.ROWS_PER_ACCOUNT * shardCount + shard, row % Workload.ROWS_PER_ACCOUNT);
             rows[3 * row] = key;
             rows[3 * row + 1] = Workload.getOpeningQuantity(key);
             rows[3 * row + 2] = -rows[3 * row + 1] * Workload.getMark(key);
@@ -68,15 +69,21 @@ final class RowTable {
 
     /** Returns the four digest words and the three totals, computed from all rows. */
     long[] scanRows() {
-        return IntStream.range(0, chunkCount).parallel().mapToObj(chunk -> {
-            RowDigest sum = new RowDigest(digestKind);
-            long[] totals = new long[3];
-            for (int row = chunk * CHUNK_ROWS; row < Math.min(rowCount, (chunk + 1) * CHUNK_ROWS); row++) {
-                sum.addRow(1, rows[3 * row], rows[3 * row + 1], rows[3 * row + 2]);
-                Workload.addTotals(totals, rows[3 * row], rows[3 * row + 1], rows[3 * row + 2]);
-            }
-            return new long[] {sum.words[0], sum.words[1], sum.words[2], sum.words[3], totals[0], totals[1], totals[2]};
-        }).reduce(RowTable::addVectors).orElseThrow();
+        return IntStream.range(0, chunkCount)
+                .parallel()
+                .mapToObj(chunk -> {
+                    RowDigest sum = new RowDigest(digestKind);
+                    long[] totals = new long[3];
+                    for (int row = chunk * CHUNK_ROWS; row < Math.min(rowCount, (chunk + 1) * CHUNK_ROWS); row++) {
+                        sum.addRow(1, rows[3 * row], rows[3 * row + 1], rows[3 * row + 2]);
+                        Workload.addTotals(totals, rows[3 * row], rows[3 * row + 1], rows[3 * row + 2]);
+                    }
+                    return new long[] {
+                        sum.words[0], sum.words[1], sum.words[2], sum.words[3], totals[0], totals[1], totals[2]
+                    };
+                })
+                .reduce(RowTable::addVectors)
+                .orElseThrow();
     }
 
     static long[] addVectors(long[] first, long[] second) {

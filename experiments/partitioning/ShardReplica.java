@@ -28,7 +28,8 @@ final class ShardReplica implements Link.Handler {
     ShardReplica(RoleProcess process) throws Exception {
         options = process.options;
         role = process.role;
-        table = new RowTable(options.rowCount, role.index(), options.shardCount, options.digestKind, options.hasFullCuts());
+        table = new RowTable(
+                options.rowCount, role.index(), options.shardCount, options.digestKind, options.hasFullCuts());
         chunks = new byte[options.hasFullCuts() ? table.chunkCount : 0][RowTable.MAX_CHUNK_BYTES];
         markerBarrier = new CyclicBarrier(options.groupCount, this::createCut);
         root = process.openLink(Options.Kind.ROOT, 0, 0, 0, Link.SMALL_BUFFER_BYTES);
@@ -37,11 +38,13 @@ final class ShardReplica implements Link.Handler {
                 : null;
         downloads = new Link[options.streamCount];
         for (int stream = 0; stream < downloads.length; stream++) {
-            downloads[stream] = process.openLink(Options.Kind.CONSUMER, role.index(), 0, 1 + stream, Link.MEDIUM_BUFFER_BYTES);
+            downloads[stream] =
+                    process.openLink(Options.Kind.CONSUMER, role.index(), 0, 1 + stream, Link.MEDIUM_BUFFER_BYTES);
         }
         for (int group = 0; group < options.groupCount; group++) {
             int feedingReplica = options.getFirstFeedingReplica() + role.replica();
-            process.openLink(Options.Kind.GROUP, group, feedingReplica, 0, Link.MEDIUM_BUFFER_BYTES).startReader("apply", this);
+            process.openLink(Options.Kind.GROUP, group, feedingReplica, 0, Link.MEDIUM_BUFFER_BYTES)
+                    .startReader("apply", this);
         }
         System.gc();
     }
@@ -87,7 +90,9 @@ final class ShardReplica implements Link.Handler {
     private void renderFullCut(long cutId) throws InterruptedException {
         int[] lengths = new int[chunks.length];
         byte[][] hashes = new byte[chunks.length][];
-        CountDownLatch[] rendered = Stream.generate(() -> new CountDownLatch(1)).limit(chunks.length).toArray(CountDownLatch[]::new);
+        CountDownLatch[] rendered = Stream.generate(() -> new CountDownLatch(1))
+                .limit(chunks.length)
+                .toArray(CountDownLatch[]::new);
         AtomicInteger nextToRender = new AtomicInteger();
         AtomicInteger nextToSend = new AtomicInteger(role.replica());
         List<Thread> senders = new ArrayList<>();

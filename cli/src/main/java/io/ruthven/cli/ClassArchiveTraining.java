@@ -1,16 +1,13 @@
 package io.ruthven.cli;
 
-import io.ruthven.runtime.nio.PortReservation;
 import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.http.ReplicaMetrics;
+import io.ruthven.runtime.nio.PortReservation;
 import io.ruthven.server.process.ReplicaProcess;
 import io.ruthven.server.security.ClusterInitializer;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -65,7 +62,8 @@ public final class ClassArchiveTraining {
     }
 
     private static void runCommands(Stream<String> commands, Path directory, boolean usesTls) throws IOException {
-        ReplicaAddress address = new ReplicaAddress(1, PortReservation.getProcessWide().reserveAddress(), null);
+        ReplicaAddress address =
+                new ReplicaAddress(1, PortReservation.getProcessWide().reserveAddress(), null);
         Path configFile = ClusterInitializer.createCluster(directory, List.of(address), usesTls, SERVER_SETTINGS);
         ReplicaProcess replica = ReplicaProcess.start(configFile, 1, directory.resolve("data"), new ReplicaMetrics());
         try {

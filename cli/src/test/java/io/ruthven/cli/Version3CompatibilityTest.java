@@ -99,7 +99,9 @@ class Version3CompatibilityTest {
         int cutCount = 0;
         try (Stream<Path> files = Files.list(FIXTURES.resolve("cuts"))) {
             for (Path expected : files.toList()) {
-                long position = runJson("cut", "verify", expected, "--json").get("position").asLong();
+                long position = runJson("cut", "verify", expected, "--json")
+                        .get("position")
+                        .asLong();
                 if (position <= maxPosition) {
                     Path actual = directory.resolve(expected.getFileName());
                     runClientCommand("cut", "get", position, "--output", actual);
@@ -114,7 +116,14 @@ class Version3CompatibilityTest {
     /** Allows new columns, and ignores {@code detail}, which is a command's {@code toString()}. */
     private void assertSameHistory(long lastPosition) throws IOException {
         Path export = directory.resolve("history.csv");
-        runClientCommand("fills", "export", "--all-commands", "--from=" + FIRST_EXPORTED_POSITION, "--to=" + lastPosition, "--output", export);
+        runClientCommand(
+                "fills",
+                "export",
+                "--all-commands",
+                "--from=" + FIRST_EXPORTED_POSITION,
+                "--to=" + lastPosition,
+                "--output",
+                export);
         List<NamedCsvRecord> expected = readCsv(FIXTURES.resolve("history.csv")).stream()
                 .filter(row -> Long.parseLong(row.getField("position")) <= lastPosition)
                 .toList();
@@ -132,7 +141,10 @@ class Version3CompatibilityTest {
             assertThat(readCsv(FIXTURES.resolve("resends.csv"))).hasSize(65).allSatisfy(row -> {
                 Command command = Command.decode(new ByteReader(HexFormat.of().parseHex(row.getField("command"))));
                 Result result = client.submit(command).join();
-                assertThat(List.of(result.status().name(), Long.toString(result.position()), result.reason().name()))
+                assertThat(List.of(
+                                result.status().name(),
+                                Long.toString(result.position()),
+                                result.reason().name()))
                         .as("the result of %s", command)
                         .containsExactly(row.getField("status"), row.getField("position"), row.getField("reason"));
             });
@@ -140,7 +152,8 @@ class Version3CompatibilityTest {
     }
 
     private void runClientCommand(Object... arguments) {
-        runJson(Stream.concat(Stream.of(arguments), Stream.of("--json", "--config", cluster.getConfigFile())).toArray());
+        runJson(Stream.concat(Stream.of(arguments), Stream.of("--json", "--config", cluster.getConfigFile()))
+                .toArray());
     }
 
     private static List<NamedCsvRecord> readCsv(Path file) throws IOException {

@@ -1,6 +1,5 @@
 package io.ruthven.fix;
 
-import io.ruthven.runtime.nio.PortReservation;
 import io.ruthven.client.HistoryToken;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Command;
@@ -8,10 +7,9 @@ import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SourceStatistics;
+import io.ruthven.runtime.nio.PortReservation;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -67,8 +65,8 @@ final class GatewayFixture implements Cluster {
     }
 
     static int reservePort() {
- return PortReservation.getProcessWide().reservePort();
-}
+        return PortReservation.getProcessWide().reservePort();
+    }
 
     static void waitUntil(Callable<Boolean> condition) throws Exception {
         while (!condition.call()) {

@@ -37,7 +37,13 @@ class ReleasedStoreTest {
     Path directory;
 
     @ParameterizedTest
-    @CsvSource({"release-0.1.0,7,0,1,1", "release-0.1.0,7,0,1,3", "release-0.2.0,11,1,2,2", "release-0.2.0,11,1,2,3", "release-0.3.0,11,1,3,3"})
+    @CsvSource({
+        "release-0.1.0,7,0,1,1",
+        "release-0.1.0,7,0,1,3",
+        "release-0.2.0,11,1,2,2",
+        "release-0.2.0,11,1,2,3",
+        "release-0.3.0,11,1,3,3"
+    })
     void storeOpensWholeAndItsFillsStayDuplicatesAndCanBeCancelled(
             String release, int nextInbound, int entryCount, int releasedVersion, int activeVersion) throws Exception {
         cluster.version = releasedVersion;

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ruthven.runtime.nio.PortReservation;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
@@ -23,6 +22,7 @@ import io.ruthven.protocol.handshake.Token;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
 import io.ruthven.runtime.nio.NioPlatform;
+import io.ruthven.runtime.nio.PortReservation;
 import io.ruthven.server.security.Principal;
 import io.ruthven.server.security.PrincipalRegistry;
 import io.ruthven.server.security.Role;

@@ -1,8 +1,8 @@
 package io.ruthven.cli.local;
 
-import io.ruthven.runtime.nio.PortReservation;
 import io.ruthven.cli.framework.CommandFailedException;
 import io.ruthven.client.config.ReplicaAddress;
+import io.ruthven.runtime.nio.PortReservation;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -68,7 +68,10 @@ final class LoopbackPorts {
                 .toArray();
         IntStream preferred = drawBasePorts().filter(base -> base + PORTS_PER_CLUSTER <= bounds[0] || base > bounds[1]);
         return IntStream.concat(preferred, drawBasePorts())
-                .filter(base -> PortReservation.getProcessWide().tryReservePorts(IntStream.range(base, base + replicaCount).flatMap(port -> IntStream.of(port, port + HTTP_OFFSET)).toArray()))
+                .filter(base -> PortReservation.getProcessWide()
+                        .tryReservePorts(IntStream.range(base, base + replicaCount)
+                                .flatMap(port -> IntStream.of(port, port + HTTP_OFFSET))
+                                .toArray()))
                 .findFirst()
                 .orElseThrow(() -> new CommandFailedException("found no free loopback ports; pass --base-port"));
     }

@@ -60,7 +60,8 @@ class PortReservationTest {
     void failedAttemptReservesNothing() throws IOException {
         int port = reserveUnlockedPort();
         try (ServerSocket listener = new ServerSocket(0, 1, LOOPBACK)) {
-            assertThat(reservation.tryReservePorts(port, listener.getLocalPort())).isFalse();
+            assertThat(reservation.tryReservePorts(port, listener.getLocalPort()))
+                    .isFalse();
         }
         assertThat(reservation.tryReservePorts(port)).isTrue();
     }

@@ -1,6 +1,5 @@
 package io.ruthven.server.warmup;
 
-import io.ruthven.runtime.nio.PortReservation;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
@@ -10,6 +9,7 @@ import io.ruthven.history.HistorySettings;
 import io.ruthven.rows.position.PositionSettings;
 import io.ruthven.runtime.Platform;
 import io.ruthven.runtime.nio.NioPlatform;
+import io.ruthven.runtime.nio.PortReservation;
 import io.ruthven.server.Replica;
 import io.ruthven.server.cut.CutSettings;
 import io.ruthven.server.security.EphemeralCredentials;
@@ -25,7 +25,6 @@ import io.ruthven.storage.log.LogSettings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;

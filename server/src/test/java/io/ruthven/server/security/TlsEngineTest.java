@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.util.ReferenceCountUtil;
-import io.ruthven.runtime.nio.PortReservation;
 import io.ruthven.client.config.TlsCredentials;
 import io.ruthven.runtime.Connection;
 import io.ruthven.runtime.ConnectionHandler;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
 import io.ruthven.runtime.nio.NioPlatform;
+import io.ruthven.runtime.nio.PortReservation;
 import io.ruthven.runtime.nio.TlsEngine;
 import io.ruthven.runtime.nio.TlsEngineFactory;
 import java.math.BigInteger;
