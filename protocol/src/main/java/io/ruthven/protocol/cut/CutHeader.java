@@ -5,14 +5,16 @@ import io.ruthven.protocol.ByteWriter;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 
 /**
- * Part 0 of a cut.
+ * The first part of a cut.
  *
  * @param timestampMicros the leader's time in the log entry of the cut command
  * @param previousEndOfDayPosition the position of the latest earlier end-of-day cut, or 0
  * @param marksVersion empty if the cut has no marks
+ * @param entryCounts not stored in format 2, where a {@link Cut} counts the entries of the slices that it holds
  */
 public record CutHeader(
         UUID clusterId,
@@ -24,7 +26,13 @@ public record CutHeader(
     public static final int PART_INDEX = 0;
 
     public CutHeader {
-        entryCounts = Collections.unmodifiableMap(new EnumMap<>(entryCounts));
+        entryCounts = Collections.unmodifiableMap(new TreeMap<>(entryCounts));
+    }
+
+    /** Creates a header for {@link #toPiecePart}. */
+    public CutHeader(
+            UUID clusterId, long position, long timestampMicros, long previousEndOfDayPosition, String marksVersion) {
+        this(clusterId, position, timestampMicros, previousEndOfDayPosition, marksVersion, Map.of());
     }
 
     public int getEntryCount(CutSection section) {
@@ -48,10 +56,21 @@ public record CutHeader(
         return getFirstPartIndex(CutSection.ROWS) + countParts(CutSection.ROWS);
     }
 
+    /** Returns the first part of the header piece of format 2. */
+    public CutPart toPiecePart() {
+        ByteWriter writer = new ByteWriter();
+        PieceSection.HEADER.writePrefix(writer, 1);
+        return CutPart.of(writeFields(writer).toByteArray());
+    }
+
+    private ByteWriter writeFields(ByteWriter writer) {
+        writer.writeUuid(clusterId).writeLong(position).writeLong(timestampMicros);
+        return writer.writeLong(previousEndOfDayPosition).writeString(marksVersion);
+    }
+
+    /** Returns part 0 of format 1. */
     public CutPart toPart() {
-        ByteWriter writer =
-                new ByteWriter().writeUuid(clusterId).writeLong(position).writeLong(timestampMicros);
-        writer.writeLong(previousEndOfDayPosition).writeString(marksVersion);
+        ByteWriter writer = writeFields(new ByteWriter());
         for (CutSection section : CutSection.values()) {
             writer.writeVarLong(getEntryCount(section));
         }
@@ -60,16 +79,20 @@ public record CutHeader(
 
     public static CutHeader decode(CutPart part) {
         ByteReader reader = part.openReader();
-        CutHeader header = new CutHeader(
-                reader.readUuid(),
-                reader.readLong(),
-                reader.readLong(),
-                reader.readLong(),
-                reader.readString(),
-                readEntryCounts(reader));
+        CutHeader header = decodeFields(reader).withEntryCounts(readEntryCounts(reader));
         reader.requireEnd();
         CutManifest.checkPartCount(header.getPartCount());
         return header;
+    }
+
+    /** Decodes the entry of {@link PieceSection#HEADER}. */
+    public static CutHeader decodeFields(ByteReader reader) {
+        return new CutHeader(
+                reader.readUuid(), reader.readLong(), reader.readLong(), reader.readLong(), reader.readString());
+    }
+
+    CutHeader withEntryCounts(Map<CutSection, Integer> counts) {
+        return new CutHeader(clusterId, position, timestampMicros, previousEndOfDayPosition, marksVersion, counts);
     }
 
     private static Map<CutSection, Integer> readEntryCounts(ByteReader reader) {
