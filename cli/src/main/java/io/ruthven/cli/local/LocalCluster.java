@@ -112,6 +112,7 @@ public final class LocalCluster implements AutoCloseable {
         ClusterProperties overridden = new ClusterProperties(
                 properties.replicas(),
                 properties.learners(),
+                properties.topology(),
                 properties.tls(),
                 properties.clusterId(),
                 properties.credentialsDirectory(),

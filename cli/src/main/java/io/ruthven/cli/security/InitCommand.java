@@ -7,6 +7,7 @@ import io.ruthven.cli.framework.UsageException;
 import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.client.config.ClusterProperties;
 import io.ruthven.client.config.ReplicaAddress;
+import io.ruthven.client.config.ShardTopology;
 import io.ruthven.server.security.ClusterInitializer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -45,7 +46,8 @@ public final class InitCommand extends BaseCommand {
     protected ExitStatus runCommand() throws IOException {
         Path configFile = authorityFile == null
                 ? ClusterInitializer.createCluster(directory, parseReplicas(), tls, Map.of())
-                : ClusterInitializer.createClusterWithAuthority(directory, parseReplicas(), authorityFile);
+                : ClusterInitializer.createClusterWithAuthority(
+                        directory, parseReplicas(), ShardTopology.UNSHARDED, authorityFile);
         ClusterProperties properties = ClusterProperties.readFile(configFile);
         printResult(new JsonObject()
                 .put("config", configFile.toAbsolutePath())

@@ -80,9 +80,19 @@ public final class ClusterConfig {
     /** Creates a fixed configuration that also has {@code learners}. */
     public static ClusterConfig of(
             Map<Integer, InetSocketAddress> addresses, List<LearnerAddress> learners, @Nullable Token token) {
+        return of(addresses, learners, ShardTopology.UNSHARDED, token);
+    }
+
+    /** Creates a fixed configuration that also has {@code learners} and shard servers. */
+    public static ClusterConfig of(
+            Map<Integer, InetSocketAddress> addresses,
+            List<LearnerAddress> learners,
+            ShardTopology topology,
+            @Nullable Token token) {
         List<ReplicaAddress> replicas = new ArrayList<>();
         new TreeMap<>(addresses).forEach((id, address) -> replicas.add(new ReplicaAddress(id, address, null)));
-        ClusterProperties properties = new ClusterProperties(replicas, learners, false, null, "", "", Map.of());
+        ClusterProperties properties =
+                new ClusterProperties(replicas, learners, topology, false, null, "", "", Map.of());
         return new ClusterConfig(
                 () -> properties,
                 new CredentialsDirectory(Path.of("")),
@@ -107,6 +117,20 @@ public final class ClusterConfig {
 
     public boolean isLearner(int replicaId) {
         return getLearners().stream().anyMatch(learner -> learner.getId() == replicaId);
+    }
+
+    /** Returns the shard servers in the order of their IDs, or an empty list. */
+    public List<ShardAddress> getShards() {
+        return properties.get().topology().shards();
+    }
+
+    public boolean isShard(int replicaId) {
+        return getShards().stream().anyMatch(shard -> shard.getId() == replicaId);
+    }
+
+    /** Returns the slice count with which a new cluster starts. That of an existing cluster is in its slice map. */
+    public int getSliceCount() {
+        return properties.get().topology().sliceCount();
     }
 
     /** Returns the IDs of the voters. */

@@ -5,8 +5,10 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public record ClusterProperties(
         List<ReplicaAddress> replicas,
         List<LearnerAddress> learners,
+        ShardTopology topology,
         boolean tls,
         @Nullable UUID clusterId,
         String credentialsDirectory,
@@ -38,27 +41,38 @@ public record ClusterProperties(
     public static final String LEARNER_PREFIX = "learner.";
     private static final String VOTER_PREFIX = "replica.";
     private static final String SERVER_PREFIX = "server.";
-    private static final Pattern LEARNER_ADDRESS = Pattern.compile("learner\\.([1-9]\\d{0,8})\\.address");
 
     public ClusterProperties {
+        Set<Integer> learnerIds = new HashSet<>();
         for (LearnerAddress learner : learners) {
-            if (learner.getId() <= replicas.size()) {
-                throw new IllegalArgumentException("learner ID " + learner.getId() + " must be above " + replicas.size()
-                        + ", the ID of the last voter");
+            checkIdAboveVoters("learner", learner.getId(), replicas.size());
+            learnerIds.add(learner.getId());
+        }
+        for (ShardAddress shard : topology.shards()) {
+            checkIdAboveVoters("shard server", shard.getId(), replicas.size());
+            if (learnerIds.contains(shard.getId())) {
+                throw new IllegalArgumentException("ID " + shard.getId() + " names both a learner and a shard server");
             }
         }
     }
 
-    /** Returns the voters and then the learners. */
+    /** Returns the voters, then the learners, then the shard servers. */
     public List<ReplicaAddress> listAllReplicas() {
-        return Stream.concat(replicas.stream(), learners.stream().map(LearnerAddress::replica))
+        return Stream.of(
+                        replicas.stream(),
+                        learners.stream().map(LearnerAddress::replica),
+                        topology.shards().stream().map(ShardAddress::replica))
+                .flatMap(Function.identity())
                 .toList();
     }
 
-    /** Returns all replica IDs for a message, such as {@code 1 to 3, 5}. */
+    /** Returns all IDs for a message, such as {@code 1 to 3, 5}. */
     public String formatIds() {
         return "1 to " + replicas.size()
-                + learners.stream().map(learner -> ", " + learner.getId()).collect(Collectors.joining());
+                + listAllReplicas().stream()
+                        .skip(replicas.size())
+                        .map(replica -> ", " + replica.id())
+                        .collect(Collectors.joining());
     }
 
     public static boolean requiresTls(List<ReplicaAddress> replicas) {
@@ -86,6 +100,7 @@ public record ClusterProperties(
         ClusterProperties properties = new ClusterProperties(
                 replicas,
                 takeLearners(settings),
+                takeTopology(settings),
                 settings.takeOptional("tls", ClusterProperties::parseBoolean).orElse(requiresTls(replicas)),
                 settings.takeOptional("cluster_id", UUID::fromString).orElse(null),
                 settings.takeOptional(
@@ -111,6 +126,10 @@ public record ClusterProperties(
         List<String> lines = new ArrayList<>();
         replicas.forEach(replica -> lines.add(formatReplica(VOTER_PREFIX, replica)));
         learners.forEach(learner -> lines.add(learner.formatText()));
+        topology.shards().forEach(shard -> lines.add(shard.formatText()));
+        if (!topology.shards().isEmpty()) {
+            lines.add("slices=" + topology.sliceCount());
+        }
         lines.add("tls=" + tls);
         if (clusterId != null) {
             lines.add("cluster_id=" + clusterId);
@@ -129,12 +148,36 @@ public record ClusterProperties(
                 : text + "\n" + prefix + replica.id() + ".http_address=" + ReplicaAddress.formatAddress(httpAddress);
     }
 
-    private static List<LearnerAddress> takeLearners(Settings settings) {
+    private static void checkIdAboveVoters(String serverKind, int id, int voterCount) {
+        if (id <= voterCount) {
+            throw new IllegalArgumentException(
+                    serverKind + " ID " + id + " must be above " + voterCount + ", the ID of the last voter");
+        }
+    }
+
+    private static Stream<Integer> listIds(Settings settings, String prefix) {
+        Pattern addressName = Pattern.compile(Pattern.quote(prefix) + "([1-9]\\d{0,8})\\.address");
         return settings.getNames().stream()
-                .map(LEARNER_ADDRESS::matcher)
+                .map(addressName::matcher)
                 .filter(Matcher::matches)
                 .map(matcher -> Integer.valueOf(matcher.group(1)))
-                .sorted()
+                .sorted();
+    }
+
+    private static ShardTopology takeTopology(Settings settings) {
+        List<ShardAddress> shards = listIds(settings, ShardAddress.PREFIX)
+                .map(id -> new ShardAddress(
+                        takeReplica(settings, ShardAddress.PREFIX, id),
+                        settings.takeRequired(ShardAddress.PREFIX + id + ".failure_domain", Function.identity())))
+                .toList();
+        return new ShardTopology(
+                shards,
+                settings.takeOptional("slices", Integer::valueOf)
+                        .orElse(shards.isEmpty() ? 1 : ShardTopology.DEFAULT_SLICE_COUNT));
+    }
+
+    private static List<LearnerAddress> takeLearners(Settings settings) {
+        return listIds(settings, LEARNER_PREFIX)
                 .map(id -> new LearnerAddress(
                         takeReplica(settings, LEARNER_PREFIX, id),
                         settings.takeOptional(LEARNER_PREFIX + id + ".site", Function.identity())

@@ -10,6 +10,10 @@ public record ReplicaAddress(
         int id, InetSocketAddress address, @Nullable InetSocketAddress httpAddress) {
     private static final Pattern HOST_AND_PORT = Pattern.compile("(?:([\\w.-]+)|\\[([\\p{XDigit}:.]+)\\]):(\\d{1,5})");
     private static final Pattern LOOPBACK_HOST = Pattern.compile("localhost|127(\\.\\d{1,3}){3}|::1|(0:){7}1");
+    private static final Pattern GROUP_NAME = Pattern.compile("[\\w-]{1,32}");
+
+    /** The wire format has one byte for a replica ID. */
+    private static final int MAX_ID = 255;
 
     /** Parses {@code host:port} or {@code [IPv6]:port}. The host is resolved on each connection attempt. */
     public static InetSocketAddress parseAddress(String text) {
@@ -29,6 +33,19 @@ public record ReplicaAddress(
     /** Decides from the host's spelling, so that every machine that reads the file agrees. */
     public boolean isLoopback() {
         return isLoopback(address) && (httpAddress == null || isLoopback(httpAddress));
+    }
+
+    static void checkId(String serverKind, int id) {
+        if (id > MAX_ID) {
+            throw new IllegalArgumentException(serverKind + " ID " + id + " exceeds the limit of " + MAX_ID);
+        }
+    }
+
+    static void checkGroupName(String groupKind, String name) {
+        if (!GROUP_NAME.matcher(name).matches()) {
+            throw new IllegalArgumentException(
+                    groupKind + " '" + name + "' must have 1 to 32 letters, digits, hyphens or underscores");
+        }
     }
 
     private static boolean isLoopback(InetSocketAddress address) {

@@ -266,6 +266,7 @@ public final class FaultyCluster implements AutoCloseable {
         ClusterProperties own = new ClusterProperties(
                 addresses,
                 learners,
+                shared.topology(),
                 shared.tls(),
                 shared.clusterId(),
                 shared.credentialsDirectory(),

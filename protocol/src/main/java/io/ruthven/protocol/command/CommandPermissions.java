@@ -8,8 +8,15 @@ import java.util.function.Predicate;
 public final class CommandPermissions {
     private final Predicate<Category> allowedCategories;
     private final IntPredicate allowedSources;
+    private final int shardId;
 
     public CommandPermissions(Predicate<Category> allowedCategories, IntPredicate allowedSources) {
+        this(allowedCategories, allowedSources, 0);
+    }
+
+    /** Creates the permissions of a principal that may register and report only as shard server {@code shardId}. */
+    public CommandPermissions(Predicate<Category> allowedCategories, IntPredicate allowedSources, int shardId) {
+        this.shardId = shardId;
         this.allowedCategories = allowedCategories;
         this.allowedSources = allowedSources;
     }
@@ -30,6 +37,10 @@ public final class CommandPermissions {
     public boolean allowsCommand(Command command) {
         if (command instanceof Group group) {
             return group.members().stream().allMatch(this::allowsCommand);
+        }
+        if ((command instanceof RegisterShard registration && registration.shardId() != shardId)
+                || (command instanceof SliceReport report && report.shardId() != shardId)) {
+            return false;
         }
         return command instanceof Trade trade
                 ? allowsTrade(trade.id().source())

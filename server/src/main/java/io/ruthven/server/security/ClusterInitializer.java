@@ -6,6 +6,8 @@ import io.ruthven.client.config.CredentialsDirectory;
 import io.ruthven.client.config.Pem;
 import io.ruthven.client.config.ReloadingFile;
 import io.ruthven.client.config.ReplicaAddress;
+import io.ruthven.client.config.ShardAddress;
+import io.ruthven.client.config.ShardTopology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,23 +38,41 @@ public final class ClusterInitializer {
     public static Path createCluster(
             Path directory, List<ReplicaAddress> replicas, boolean tls, Map<String, String> serverSettings)
             throws IOException {
-        boolean usesTls = tls || ClusterProperties.requiresTls(replicas);
-        return writeCluster(directory, createProperties(replicas, usesTls, serverSettings), store -> {
+        return createCluster(directory, replicas, ShardTopology.UNSHARDED, tls, serverSettings);
+    }
+
+    /** Also generates a credential for each shard server of {@code topology}. */
+    public static Path createCluster(
+            Path directory,
+            List<ReplicaAddress> replicas,
+            ShardTopology topology,
+            boolean tls,
+            Map<String, String> serverSettings)
+            throws IOException {
+        boolean usesTls = tls
+                || ClusterProperties.requiresTls(replicas)
+                || ClusterProperties.requiresTls(
+                        topology.shards().stream().map(ShardAddress::replica).toList());
+        return writeCluster(directory, createProperties(replicas, topology, usesTls, serverSettings), store -> {
             if (usesTls) {
                 generateAuthority(store.getDirectory());
             }
             for (ReplicaAddress replica : replicas) {
                 store.issueCredential(Principal.ofReplica(replica.id()), null);
             }
+            for (ShardAddress shard : topology.shards()) {
+                store.issueCredential(Principal.ofShard(shard.getId()), null);
+            }
             store.issueCredential(new Principal(ClusterProperties.DEFAULT_PRINCIPAL, Role.ADMINISTRATOR), null);
         });
     }
 
     /** Creates a TLS cluster that trusts the authorities in {@code authorityFile} and has no principals yet. */
-    public static Path createClusterWithAuthority(Path directory, List<ReplicaAddress> replicas, Path authorityFile)
+    public static Path createClusterWithAuthority(
+            Path directory, List<ReplicaAddress> replicas, ShardTopology topology, Path authorityFile)
             throws IOException {
         List<X509Certificate> authorities = ReloadingFile.parseFile(authorityFile, Pem::parseCertificates);
-        return writeCluster(directory, createProperties(replicas, true, Map.of()), store -> {
+        return writeCluster(directory, createProperties(replicas, topology, true, Map.of()), store -> {
             StringBuilder text = new StringBuilder();
             for (X509Certificate authority : authorities) {
                 text.append(Pem.formatBlock(Pem.CERTIFICATE, authority.getEncoded()));
@@ -62,18 +82,22 @@ public final class ClusterInitializer {
     }
 
     private static ClusterProperties createProperties(
-            List<ReplicaAddress> replicas, boolean tls, Map<String, String> serverSettings) {
-        if (tls) {
-            replicas.forEach(replica -> checkTlsHostName(replica.address().getHostString()));
-        }
-        return new ClusterProperties(
+            List<ReplicaAddress> replicas, ShardTopology topology, boolean tls, Map<String, String> serverSettings) {
+        ClusterProperties properties = new ClusterProperties(
                 replicas,
                 List.of(),
+                topology,
                 tls,
                 null,
                 ClusterProperties.DEFAULT_CREDENTIALS_DIRECTORY,
                 ClusterProperties.DEFAULT_PRINCIPAL,
                 serverSettings);
+        if (tls) {
+            properties
+                    .listAllReplicas()
+                    .forEach(replica -> checkTlsHostName(replica.address().getHostString()));
+        }
+        return properties;
     }
 
     private static void checkTlsHostName(String host) {

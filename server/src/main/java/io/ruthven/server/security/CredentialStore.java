@@ -5,6 +5,7 @@ import io.ruthven.client.config.ConfigException;
 import io.ruthven.client.config.CredentialsDirectory;
 import io.ruthven.client.config.Pem;
 import io.ruthven.client.config.ReloadingFile;
+import io.ruthven.client.config.ShardTopology;
 import io.ruthven.client.file.OutputFile;
 import io.ruthven.client.transport.Dialer;
 import io.ruthven.protocol.handshake.Token;
@@ -77,10 +78,7 @@ public final class CredentialStore implements Closeable {
         if (!readRegistry().getCredentials(principal.name()).isEmpty()) {
             throw new ConfigException("principal " + principal.name() + " already exists; rotate or revoke it");
         }
-        int replicaId = principal.getReplicaId();
-        if (principal.role() == Role.LEARNER
-                ? properties.learners().stream().noneMatch(learner -> learner.getId() == replicaId)
-                : replicaId > properties.replicas().size()) {
+        if (!isConfigured(principal)) {
             throw new ConfigException("principal " + principal.name() + " names no configured " + principal.role());
         }
         Credential credential = addCredential(principal, certificateFile);
@@ -88,6 +86,7 @@ public final class CredentialStore implements Closeable {
             ClusterProperties client = new ClusterProperties(
                     properties.replicas(),
                     principal.role() == Role.GATEWAY ? List.of() : properties.learners(),
+                    principal.role() == Role.GATEWAY ? ShardTopology.UNSHARDED : properties.topology(),
                     properties.tls(),
                     properties.clusterId(),
                     ".",
@@ -136,6 +135,16 @@ public final class CredentialStore implements Closeable {
             Files.writeString(file.getTemporaryPath(), text);
             file.commit();
         }
+    }
+
+    private boolean isConfigured(Principal principal) {
+        int id = principal.getReplicaId();
+        return switch (principal.role()) {
+            case REPLICA -> id <= properties.replicas().size();
+            case LEARNER -> properties.learners().stream().anyMatch(learner -> learner.getId() == id);
+            case SHARD -> properties.topology().shards().stream().anyMatch(shard -> shard.getId() == id);
+            case GATEWAY, READER, ADMINISTRATOR -> true;
+        };
     }
 
     private List<Credential> findCredentials(String name) {

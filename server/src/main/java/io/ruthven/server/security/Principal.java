@@ -4,7 +4,7 @@ import io.ruthven.client.config.CredentialsDirectory;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** An authenticated identity. Only a gateway has {@code sources}; only a voter or learner is named {@code replica-K}. */
+/** An authenticated identity. Only a gateway has {@code sources}; only a server is named {@code replica-K}. */
 public record Principal(String name, Role role, SourceSet sources) {
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][\\w.@-]{0,63}");
     private static final Pattern REPLICA_NAME = Pattern.compile("replica-([1-9]\\d{0,2})");
@@ -15,8 +15,8 @@ public record Principal(String name, Role role, SourceSet sources) {
                     + "' must have 1 to 64 letters, digits or characters of _.@- and start with a letter or digit");
         }
         if (REPLICA_NAME.matcher(name).matches() != role.isServer()) {
-            throw new IllegalArgumentException(
-                    "principal " + name + ": role replica or learner requires, and is required by, a name replica-K");
+            throw new IllegalArgumentException("principal " + name
+                    + ": role replica, learner or shard requires, and is required by, a name replica-K");
         }
         if (sources.isEmpty() == (role == Role.GATEWAY)) {
             throw new IllegalArgumentException(
@@ -36,7 +36,11 @@ public record Principal(String name, Role role, SourceSet sources) {
         return new Principal(CredentialsDirectory.formatReplicaName(replicaId), Role.LEARNER);
     }
 
-    /** Returns the ID of a voter or learner, and 0 for any other role. */
+    public static Principal ofShard(int shardId) {
+        return new Principal(CredentialsDirectory.formatReplicaName(shardId), Role.SHARD);
+    }
+
+    /** Returns the ID of a voter, learner or shard server, and 0 for any other role. */
     public int getReplicaId() {
         Matcher matcher = REPLICA_NAME.matcher(name);
         return matcher.matches() ? Integer.parseInt(matcher.group(1)) : 0;

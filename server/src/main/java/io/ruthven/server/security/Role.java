@@ -6,6 +6,7 @@ import java.util.Locale;
 public enum Role {
     REPLICA,
     LEARNER,
+    SHARD,
     GATEWAY,
     READER,
     ADMINISTRATOR;
@@ -17,11 +18,16 @@ public enum Role {
             }
         }
         throw new IllegalArgumentException(
-                "role '" + name + "' is not one of replica, learner, gateway, reader, administrator");
+                "role '" + name + "' is not one of replica, learner, shard, gateway, reader, administrator");
     }
 
     /** Returns whether this is the role of a server, whose principal is named {@code replica-K}. */
     public boolean isServer() {
+        return isReplica() || this == SHARD;
+    }
+
+    /** Returns whether this is the role of a voter or learner, which hold the log and the sealed files. */
+    public boolean isReplica() {
         return this == REPLICA || this == LEARNER;
     }
 

@@ -3,6 +3,7 @@ package io.ruthven.server.session;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.command.CommandPermissions;
 import io.ruthven.protocol.command.CommandType.Category;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.InvalidCommandException;
@@ -27,15 +28,28 @@ public final class AccessRules {
         if (request instanceof Request.Read read) {
             return role == Role.READER || (role == Role.GATEWAY && isGatewayQuery(principal, read.query()));
         }
-        if (request instanceof Request.GetCutPart || request instanceof Request.GetCutManifest) {
+        if (request instanceof Request.GetCutPart
+                || request instanceof Request.GetCutManifest
+                || request instanceof Request.GetPieceLayout
+                || request instanceof Request.GetPiecePart) {
             return role == Role.READER;
+        }
+        if (request instanceof Request.SubscribeToFeed || request instanceof Request.GetCutRoot) {
+            return role == Role.READER || role == Role.SHARD;
         }
         if (request instanceof Request.SubscribeToLog
                 || request instanceof Request.GetReadIndex
                 || request instanceof Request.RequestCheckpoint) {
             return role == Role.LEARNER;
         }
-        return role.isServer() && (request instanceof Request.ListFiles || request instanceof Request.FetchFile);
+        return role.isReplica() && (request instanceof Request.ListFiles || request instanceof Request.FetchFile);
+    }
+
+    public static CommandPermissions createPermissions(Principal principal) {
+        return new CommandPermissions(
+                category -> allowsCategory(principal.role(), category),
+                principal::maySubmitFor,
+                principal.getReplicaId());
     }
 
     public static boolean allowsCategory(Role role, Category category) {
@@ -43,7 +57,8 @@ public final class AccessRules {
             case TRADE -> role == Role.GATEWAY || role == Role.ADMINISTRATOR;
             case CUT -> role == Role.READER || role == Role.ADMINISTRATOR;
             case ADMINISTRATION -> role == Role.ADMINISTRATOR;
-            case SHARD, INTERNAL -> false;
+            case SHARD -> role == Role.SHARD;
+            case INTERNAL -> false;
         };
     }
 

@@ -4,7 +4,6 @@ import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
-import io.ruthven.protocol.command.CommandPermissions;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Frame;
@@ -172,8 +171,7 @@ final class Session implements ConnectionHandler {
         return new SubmissionPipeline(
                 owner.codec,
                 principal.name(),
-                new CommandPermissions(
-                        category -> AccessRules.allowsCategory(principal.role(), category), principal::maySubmitFor),
+                AccessRules.createPermissions(principal),
                 protocolVersion,
                 this::completeSubmission);
     }
@@ -228,7 +226,7 @@ final class Session implements ConnectionHandler {
     }
 
     private Response acceptForwardedSession(Request.ForwardSession request) {
-        if (!principal.role().isServer()) {
+        if (!principal.role().isReplica()) {
             return new Failure(ErrorCode.FORBIDDEN, "only a replica may forward a session");
         }
         Principal client = Forwarder.decodePrincipal(request);
