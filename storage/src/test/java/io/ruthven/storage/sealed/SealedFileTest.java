@@ -73,14 +73,14 @@ class SealedFileTest {
     void refusesNewerFormatVersionByName() {
         MemoryDirectory directory = createFile(10);
         byte[] block = SealedFile.readChunk(directory.openFile(NAME), NAME, 0, BLOCK_BYTES);
-        block[BLOCK_BYTES - 5] = 4;
+        block[BLOCK_BYTES - 5] = 5;
         CRC32C crc = new CRC32C();
         crc.update(block, 0, BLOCK_BYTES - 4);
         Bytes.putInt(block, BLOCK_BYTES - 4, (int) crc.getValue());
         directory.openFile(NAME).write(0, block, 0, BLOCK_BYTES);
         assertThatThrownBy(() -> readPayload(directory, NAME))
                 .isInstanceOf(UnsupportedFormatException.class)
-                .hasMessageContaining(NAME + " has format version 4");
+                .hasMessageContaining(NAME + " has format version 5");
     }
 
     private static byte[] createPayload(int length) {
