@@ -74,7 +74,7 @@ class ClosedDatesTest {
         byte[] footer = new byte[DataFile.BLOCK_BYTES];
         file.read(file.getSize() - footer.length, footer, 0, footer.length);
 
-        assertThat(Blocks.getFormatVersion(footer, 0)).isEqualTo(3);
+        assertThat(Blocks.getFormatVersion(footer, 0)).isEqualTo(4);
     }
 
     @Test
