@@ -21,6 +21,7 @@ import io.ruthven.protocol.command.PendingAmendment;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.command.Split;
+import io.ruthven.protocol.slice.SliceMap;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.IntakeStatus;
 import io.ruthven.protocol.wire.PositionRow;
@@ -334,6 +335,11 @@ public final class RuthvenClient implements AutoCloseable {
     /** Returns the open trade dates, all sources and the logged settings. Not allowed for a gateway. */
     public CompletableFuture<Versioned<LedgerSummary>> getSummary() {
         return runQuery(Query.Table.SUMMARY, 0, bytes -> LedgerSummary.decode(new ByteReader(bytes)));
+    }
+
+    /** Returns which shard servers hold each slice, or {@link SliceMap#UNSHARDED}. Not allowed for a gateway. */
+    public CompletableFuture<Versioned<SliceMap>> getSliceMap() {
+        return runQuery(new Query.SliceMap(), 0, bytes -> SliceMap.decode(new ByteReader(bytes)));
     }
 
     /** Returns the encoded answer to any query. Every query but a position read is linearizable. */

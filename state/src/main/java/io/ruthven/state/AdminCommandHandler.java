@@ -1,6 +1,7 @@
 package io.ruthven.state;
 
 import io.ruthven.protocol.command.AdvanceLogTime;
+import io.ruthven.protocol.command.AssignCopy;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Command;
@@ -13,27 +14,34 @@ import io.ruthven.protocol.command.DeleteHistory;
 import io.ruthven.protocol.command.DescribeCut;
 import io.ruthven.protocol.command.DismissPending;
 import io.ruthven.protocol.command.EndOfDay;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.FreezeDates;
 import io.ruthven.protocol.command.Genesis;
+import io.ruthven.protocol.command.HeaderReport;
 import io.ruthven.protocol.command.InvalidCommandException;
 import io.ruthven.protocol.command.MarksChunk;
 import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.RegisterShard;
 import io.ruthven.protocol.command.ReleaseCut;
 import io.ruthven.protocol.command.Resend;
 import io.ruthven.protocol.command.RestoreMarks;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SetRetention;
+import io.ruthven.protocol.command.SliceReport;
+import io.ruthven.protocol.command.StartSharding;
 import io.ruthven.protocol.command.UpdateAccount;
 import io.ruthven.protocol.command.UpdateInstrument;
+import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.state.booking.Ledger;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.CutCatalog;
 import io.ruthven.state.catalog.LogState;
 import io.ruthven.state.catalog.MarksCatalog;
 import io.ruthven.state.catalog.ReferenceCatalog;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -47,32 +55,33 @@ final class AdminCommandHandler {
     private final CutCatalog cuts;
     private final MarksCatalog marks;
     private final EndOfDayRules endOfDayRules;
+    private final ShardRules shardRules;
     private final int requiredReportCount;
 
-    /** The cut that the current log entry has taken, if any, by the marks version that was requested; null outside an entry. */
-    private @Nullable Map<String, Long> sharedCuts;
+    private record CutKind(String marksVersion, int formatVersion) {}
 
-    AdminCommandHandler(ReplicatedState state, int requiredReportCount) {
+    /** The cuts that the current log entry has taken with the marks version that was requested last; null outside an entry. */
+    private @Nullable Map<CutKind, Long> sharedCuts;
+
+    AdminCommandHandler(ReplicatedState state, ShardRules shardRules, int requiredReportCount) {
         this.state = state;
         this.catalogs = state.getCatalogs();
         this.log = catalogs.getLog();
         this.cuts = catalogs.getCuts();
         this.marks = catalogs.getMarks();
         this.endOfDayRules = new EndOfDayRules(state, this::createEndOfDayCut);
+        this.shardRules = shardRules;
         this.requiredReportCount = requiredReportCount;
     }
 
     /** Records forms that readers of release 0.2.0 decode: an update as its whole definition, a deletion without its flag. */
     Result applyAndRecord(Command command, String principal) {
         if (command instanceof DeleteHistory deletion) {
-            return recordResult(new DeleteHistory(deletion.position()), deleteHistory(deletion), principal);
+            return recordResult(new DeleteHistory(deletion.position()), applyCommand(deletion), principal);
         }
-        if (command instanceof Resend resend) {
+        if (command instanceof Resend) {
             // No cut depends on it, so its record is that of a command without an effect.
-            return recordResult(
-                    new AdvanceLogTime(),
-                    applyAction(() -> catalogs.setSources(catalogs.getSources().withResend(resend))),
-                    principal);
+            return recordResult(new AdvanceLogTime(), applyCommand(command), principal);
         }
         Command recorded = command;
         ReferenceCatalog reference = catalogs.getReference();
@@ -101,6 +110,9 @@ final class AdminCommandHandler {
     }
 
     private Result applyCommand(Command command) {
+        if (isSharded() && needsLocalRows(command)) {
+            return Result.ofRejected(Reason.UNSUPPORTED_WHEN_SHARDED);
+        }
         Ledger ledger = state.getLedger();
         return switch (command.getType()) {
             case PUT_INSTRUMENT -> ledger.putInstrument(((PutInstrument) command).instrument());
@@ -126,8 +138,31 @@ final class AdminCommandHandler {
             case CHECKPOINT -> applyAction(this::addCheckpoint);
             case RESET_LOG_TIME -> applyAction(this::resetLogTime);
             case CHECKSUM_REPORT -> addReport((ChecksumReport) command);
-            default -> throw new IllegalArgumentException(command.getType() + " is a booking");
+            case DELETE_HISTORY, DELETE_UNUSED_HISTORY -> deleteHistory((DeleteHistory) command);
+            case RESEND -> applyAction(() -> catalogs.setSources(catalogs.getSources().withResend((Resend) command)));
+            case START_SHARDING -> shardRules.startSharding((StartSharding) command);
+            case REGISTER_SHARD -> shardRules.registerShard((RegisterShard) command);
+            case ASSIGN_COPY -> shardRules.assignCopy((AssignCopy) command);
+            case SLICE_REPORT -> shardRules.addSliceReport((SliceReport) command);
+            case HEADER_REPORT -> shardRules.addHeaderReport((HeaderReport) command);
+            case UPDATE_INSTRUMENT, UPDATE_ACCOUNT ->
+                throw new IllegalArgumentException(command.getType() + " must be merged into its definition");
+            case FILL, CANCEL, CORRECTION, GROUP, OPENING_POSITION, ADJUSTMENT, TRANSFER, EXPIRY, SPLIT, CHECKED_CANCEL, CHECKED_CORRECTION, DELIVERING_EXPIRY, REVERSAL, RETIREMENT, QUANTITY_CANCEL, ALIASED_GROUP -> throw new IllegalArgumentException(command.getType() + " is a booking");
         };
+    }
+
+    /** Shard servers keep no checkpoints, so they need the whole history, and render only the cuts at its markers. */
+    private static boolean needsLocalRows(Command command) {
+        return command instanceof PinEndOfDay
+                || command instanceof FreezeDates
+                || command instanceof CloseDates
+                || command instanceof DeleteHistory
+                || command instanceof CreatePastCut
+                || (command instanceof ChecksumReport report && report.subject() == ChecksumReport.Subject.CUT);
+    }
+
+    private boolean isSharded() {
+        return catalogs.findShards() != null;
     }
 
     /** Repeats the effect of an applied command on the contents of cuts, without deciding it again. */
@@ -142,7 +177,9 @@ final class AdminCommandHandler {
             case FREEZE_DATES -> endOfDayRules.applyFreeze((FreezeDates) command);
             case CLOSE_DATES -> endOfDayRules.applyClosing((CloseDates) command);
             case RELEASE_CUT, SET_RETENTION, DELETE_HISTORY, CHECKPOINT, CHECKSUM_REPORT, DESCRIBE_CUT -> {}
-            default -> applyCommand(command);
+            case DELETE_UNUSED_HISTORY, RESEND, SLICE_REPORT, HEADER_REPORT -> {}
+            case PUT_INSTRUMENT, PUT_ACCOUNT, CREATE_PAST_CUT, ADVANCE_LOG_TIME, DISMISS_PENDING, GENESIS, RESET_LOG_TIME, START_SHARDING, REGISTER_SHARD, ASSIGN_COPY -> applyCommand(command);
+            case UPDATE_INSTRUMENT, UPDATE_ACCOUNT, FILL, CANCEL, CORRECTION, GROUP, OPENING_POSITION, ADJUSTMENT, TRANSFER, EXPIRY, SPLIT, CHECKED_CANCEL, CHECKED_CORRECTION, DELIVERING_EXPIRY, REVERSAL, RETIREMENT, QUANTITY_CANCEL, ALIASED_GROUP -> throw new IllegalArgumentException(command.getType() + " is not recorded as an administrative command");
         }
     }
 
@@ -172,7 +209,7 @@ final class AdminCommandHandler {
     }
 
     void beginSharedCuts() {
-        sharedCuts = log.getVersion() > 1 ? Map.of() : null;
+        sharedCuts = log.getVersion() > 1 ? new HashMap<>() : null;
     }
 
     private Result createCut(CreateCut request) {
@@ -180,12 +217,14 @@ final class AdminCommandHandler {
         if (decided != null || sharedCuts == null) {
             return applyUnlessDecided(request, decided);
         }
-        Long sharedPosition = sharedCuts.get(request.marksVersion());
+        CutKind kind = new CutKind(request.marksVersion(), request.formatVersion());
+        Long sharedPosition = sharedCuts.get(kind);
         if (sharedPosition != null) {
             cuts.addAlias(request.requestId(), sharedPosition);
             return Result.ofDuplicate(sharedPosition);
         }
-        sharedCuts = Map.of(request.marksVersion(), log.getPosition());
+        sharedCuts.keySet().removeIf(other -> !other.marksVersion().equals(kind.marksVersion()));
+        sharedCuts.put(kind, log.getPosition());
         return applyAction(() -> addCut(request, null));
     }
 
@@ -194,12 +233,18 @@ final class AdminCommandHandler {
         String marksVersion = request.marksVersion();
         CutInfo existing = cuts.findCutByRequestId(request.requestId());
         if (existing != null) {
-            return marksVersion.isEmpty() || marksVersion.equals(existing.marksVersion())
+            boolean hasSameFormat =
+                    request.formatVersion() == existing.formatVersion() || !log.hasFeature(Feature.CUT_FORMAT_2);
+            return hasSameFormat && (marksVersion.isEmpty() || marksVersion.equals(existing.marksVersion()))
                     ? Result.ofDuplicate(existing.position())
                     : Result.ofConflict(existing.position());
         }
-        if (request.formatVersion() != CreateCut.FORMAT_VERSION) {
+        boolean isFormat2 = request.formatVersion() == CutRoot.FORMAT_VERSION && log.hasFeature(Feature.CUT_FORMAT_2);
+        if (!isFormat2 && request.formatVersion() != CreateCut.FORMAT_VERSION) {
             return Result.ofRejected(Reason.UNSUPPORTED_VERSION);
+        }
+        if (!isFormat2 && isSharded()) {
+            return Result.ofRejected(Reason.CUT_FORMAT_2_REQUIRED);
         }
         return marksVersion.isEmpty() || marks.isLoaded(marksVersion)
                 ? null
@@ -210,7 +255,7 @@ final class AdminCommandHandler {
         String marksVersion = marks.resolveName(request.marksVersion());
         marks.recordUse(marksVersion);
         cuts.releaseExpiredCuts(log.getTimestampMicros());
-        cuts.putCut(describeRequest(log.getPosition(), request, marksVersion, endOfDay));
+        catalogs.addCut(describeRequest(log.getPosition(), request, marksVersion, endOfDay));
     }
 
     private CutInfo describeRequest(

@@ -67,6 +67,12 @@ final class ReplicatedState {
         }
     }
 
+    /** Requires that there has never been a row. */
+    void startSharding(int sliceCount) {
+        catalogs.startSharding(sliceCount);
+        ledger = new Ledger(catalogs, history, recorder, positions, ledger.getSourceStatistics());
+    }
+
     /** Returns the cut that the current command took. */
     CutSource createCutSource() {
         long position = catalogs.getLog().getPosition();

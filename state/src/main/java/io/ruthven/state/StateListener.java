@@ -1,6 +1,7 @@
 package io.ruthven.state;
 
 import io.ruthven.protocol.command.ChecksumReport;
+import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.rows.cut.CutSource;
 
 /** Receives the state machine's events on the sequencer, after the command that caused them is in the history. */
@@ -29,4 +30,7 @@ public interface StateListener {
 
     /** {@code report} has reached the required number of equal reports. */
     default void onChecksumConfirmed(ChecksumReport report) {}
+
+    /** The reports have confirmed every piece of a sharded cut. */
+    default void onCutConfirmed(CutRoot root) {}
 }

@@ -17,15 +17,20 @@ import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.ResultSink;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.cut.CutRoot;
+import io.ruthven.protocol.slice.SliceMap;
 import io.ruthven.rows.position.PositionStore;
 import io.ruthven.state.booking.Ledger;
 import io.ruthven.state.catalog.CatalogReads;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.CheckpointCatalog;
 import io.ruthven.state.catalog.CutCatalog;
+import io.ruthven.state.catalog.CutReports;
+import io.ruthven.state.catalog.HeaderHashes;
 import io.ruthven.state.catalog.LogState;
 import io.ruthven.state.catalog.MarksCatalog;
 import io.ruthven.state.catalog.ReferenceCatalog;
+import io.ruthven.state.catalog.ShardCatalog;
 import io.ruthven.state.catalog.SourceCatalog;
 import io.ruthven.state.catalog.StoredCatalog;
 import io.ruthven.state.client.ClientCatalog;
@@ -64,6 +69,8 @@ public final class StateMachine {
     private final Catalogs catalogs;
     private final LogState log;
     private final AdminCommandHandler adminCommands;
+    private final ShardRules shardRules;
+    private final CutRootFinder cutRoots;
     private final FillHistory history;
     private final BatchParser parser = new BatchParser();
     private final FillResolver resolver;
@@ -84,7 +91,9 @@ public final class StateMachine {
         this.state = state;
         this.catalogs = state.getCatalogs();
         this.log = catalogs.getLog();
-        this.adminCommands = new AdminCommandHandler(state, requiredReportCount);
+        this.shardRules = new ShardRules(state, requiredReportCount);
+        this.adminCommands = new AdminCommandHandler(state, shardRules, requiredReportCount);
+        this.cutRoots = new CutRootFinder(history);
         this.history = history;
         this.completedPosition = new AtomicLong(log.getPosition());
         this.resolver = createResolver();
@@ -277,6 +286,35 @@ public final class StateMachine {
         return catalogs.getClients();
     }
 
+    /** Returns a copy of the row digests of the buckets. */
+    public long[] getBucketDigests() {
+        return catalogs.getDigests().toArray();
+    }
+
+    /** Returns whether the rows are on shard servers, so that {@link #getPositions} is empty. */
+    public boolean isSharded() {
+        return catalogs.findShards() != null;
+    }
+
+    public SliceMap getSliceMap() {
+        ShardCatalog shards = catalogs.findShards();
+        return shards == null ? SliceMap.UNSHARDED : shards.getMap();
+    }
+
+    /**
+     * Finds the root of the cut at {@code position}. The result is empty unless that is sharded, confirmed and retained.
+     * The future is already complete for a recent cut. Otherwise {@code workers} read the disk, and may fail it.
+     */
+    public CompletableFuture<Optional<CutRoot>> findCutRoot(long position, Executor workers) {
+        return cutRoots.findRoot(getCuts(), position, workers);
+    }
+
+    /** Returns what the voters have confirmed of a sharded cut whose slices are still unconfirmed, and otherwise null. */
+    public @Nullable HeaderHashes findConfirmedHeader(long position) {
+        CutReports reports = shardRules.findReports(position);
+        return reports == null ? null : reports.findConfirmedHeader();
+    }
+
     /** Returns the position shards, for reads only. */
     public PositionStore getPositions() {
         return state.getPositions();
@@ -428,6 +466,11 @@ public final class StateMachine {
         if (command instanceof ChecksumReport report
                 && report.checksum().equals(findChecksum(report.subject(), report.position()))) {
             listener.onChecksumConfirmed(report);
+        }
+        CutRoot root = shardRules.pollConfirmedRoot();
+        if (root != null) {
+            cutRoots.cacheRoot(root);
+            listener.onCutConfirmed(root);
         }
     }
 }

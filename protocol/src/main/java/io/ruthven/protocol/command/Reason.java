@@ -72,6 +72,18 @@ public enum Reason {
     POSITION_IN_FUTURE("the log has not reached this position", CUT_NOT_FOUND),
     HISTORY_DELETED("the history of this position was deleted; history show prints the oldest position", CUT_EXPIRED),
     AMBIGUOUS_ALIAS("the execution is booked under another side code or for another order", CONTENTS_DIFFER),
+    ROWS_ON_SHARD_SERVERS(
+            "the command must read rows, which a sharded cluster does not support: it is an opening position or a corporate action, or its amounts exceed the overflow allowance",
+            UNSUPPORTED_VERSION),
+    UNSUPPORTED_WHEN_SHARDED(
+            "a sharded cluster does not support end of day, past cuts, history deletion or checksum reports of cuts",
+            UNSUPPORTED_VERSION),
+    CUT_FORMAT_2_REQUIRED("a sharded cluster takes cuts only in format 2", UNSUPPORTED_VERSION),
+    NOT_SHARDED("the cluster has no shard servers; only a new cluster can have them", UNSUPPORTED_VERSION),
+    CLUSTER_NOT_EMPTY("sharding can start only before the first instrument and the first cut", CONTENTS_DIFFER),
+    STALE_INCARNATION("the incarnation is not the one that this shard server registered last", FORBIDDEN),
+    SLICE_NOT_ASSIGNED("the slice does not exist, or the shard server has no copy of it", FORBIDDEN),
+    DIGEST_MISMATCH("the row digest of a slice differs from that of the voters", CONTENTS_DIFFER),
     ;
 
     private static final Reason[] VALUES = values();

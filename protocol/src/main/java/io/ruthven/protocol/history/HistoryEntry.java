@@ -75,7 +75,7 @@ public record HistoryEntry(
                         Result.decode(value),
                         value.readList(RowChange::decode),
                         value.readBoolean());
-            case CHAIN -> null;
+            case CHAIN, CUT_ROOT -> null;
         };
     }
 

@@ -2,6 +2,7 @@ package io.ruthven.protocol.history;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.MalformedDataException;
 
 /**
  * The layout of a history record's value. A fill's value starts with its account ID, whose first byte is never 0, so
@@ -16,11 +17,18 @@ public enum RecordKind {
     /** Any other {@link HistoryEntry}. */
     COMMAND,
     /** State of an amendment chain, which only the state machine reads. */
-    CHAIN;
+    CHAIN,
+    /** A part of the root of a sharded cut, at the position of the report that confirmed it. It has no key. */
+    CUT_ROOT;
 
     /** Writes the bytes with which a value of this kind starts. */
     public ByteWriter writeTag(ByteWriter value) {
-        return this == FILL ? value : value.writeByte(0).writeBoolean(this == CHAIN);
+        return switch (this) {
+            case FILL -> value;
+            case COMMAND -> value.writeByte(0).writeByte(0);
+            case CHAIN -> value.writeByte(0).writeByte(1);
+            case CUT_ROOT -> value.writeByte(0).writeByte(3);
+        };
     }
 
     /** Advances {@code value} over its tag. */
@@ -29,6 +37,12 @@ public enum RecordKind {
             return FILL;
         }
         value.skip(1);
-        return value.readBoolean() ? CHAIN : COMMAND;
+        int tag = value.readUnsignedByte();
+        return switch (tag) {
+            case 0 -> COMMAND;
+            case 1 -> CHAIN;
+            case 3 -> CUT_ROOT;
+            default -> throw new MalformedDataException("unknown history record tag " + tag);
+        };
     }
 }

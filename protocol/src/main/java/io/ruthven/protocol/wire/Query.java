@@ -222,6 +222,16 @@ public sealed interface Query {
         }
     }
 
+    /** The encoded {@link io.ruthven.protocol.slice.SliceMap}: which shard servers hold each slice. */
+    record SliceMap() implements Query {
+        private static final int TYPE = 16;
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeByte(TYPE);
+        }
+    }
+
     static Query decode(ByteReader reader) {
         int type = reader.readUnsignedByte();
         return switch (type) {
@@ -234,6 +244,7 @@ public sealed interface Query {
                         reader.readVarLong(),
                         HistoryFilter.decode(reader));
             case Empty.TYPE -> new Empty();
+            case SliceMap.TYPE -> new SliceMap();
             case Table.TYPE -> reader.readEnum(Table.values());
             case Fill.TYPE -> new Fill(reader.readBytes());
             case Lookup.TYPE -> new Lookup(ReferenceFilter.decode(reader));

@@ -10,6 +10,7 @@ import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.rows.collection.Prefetch;
 import io.ruthven.state.booking.context.BookingContext;
+import io.ruthven.state.booking.context.Delta;
 import io.ruthven.state.booking.context.RowRemovals;
 import io.ruthven.state.catalog.ReferenceCatalog;
 import io.ruthven.state.history.HistoryRecord;
@@ -34,7 +35,7 @@ public final class BookingReplay {
         int fillIndex = 0;
         for (int index = 0; index < batch.getRecordCount(); index++) {
             if (batch.isFill(index)) {
-                removals.flushTo(ledger.getContext().positions());
+                removals.flushTo(ledger.getContext().book());
             }
             if (!batch.isFill(index)
                     || !ledger.tryReplayFill(
@@ -54,10 +55,11 @@ public final class BookingReplay {
             replayReferenceData(context, booking, entry.position());
         }
         for (RowChange change : entry.changes()) {
+            Delta delta = context.convertToDelta(change, booking);
             if (change.removed()) {
-                removals.addRow(change);
+                removals.addRow(delta);
             } else {
-                context.book().addDelta(context.convertToDelta(change, booking));
+                context.book().addDelta(delta);
             }
         }
         context.counters().countEntry(booking, entry.continuation(), entry.position(), entry.timestampMicros());
@@ -65,7 +67,7 @@ public final class BookingReplay {
 
     /** Completes the previous booking, once no continuation of it can follow. */
     public void finishBooking() {
-        removals.flushTo(currentLedger.get().getContext().positions());
+        removals.flushTo(currentLedger.get().getContext().book());
     }
 
     public void replayInstrument(Instrument instrument) {

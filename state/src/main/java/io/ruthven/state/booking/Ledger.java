@@ -5,6 +5,7 @@ import io.ruthven.protocol.command.BackOfficeBooking;
 import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Group;
@@ -24,6 +25,7 @@ import io.ruthven.state.booking.context.BookingContext;
 import io.ruthven.state.booking.context.FillAttribution;
 import io.ruthven.state.booking.context.HistoryRecorder;
 import io.ruthven.state.booking.context.IdentityCheck;
+import io.ruthven.state.booking.context.MissingRowException;
 import io.ruthven.state.booking.context.OverflowGuard;
 import io.ruthven.state.booking.context.PendingFilter;
 import io.ruthven.state.booking.context.RecentFills;
@@ -72,10 +74,10 @@ public final class Ledger {
             List<SourceStatistics> statistics) {
         Genesis genesis = catalogs.getLog().getGenesis();
         long hashSeed = genesis == null ? 0 : genesis.hashSeed();
-        OverflowGuard book = new OverflowGuard(positions, hashSeed);
+        OverflowGuard book = new OverflowGuard(positions, catalogs, hashSeed);
         catalogs.getReference().getAccounts().forEach(book::defineAccount);
-        catalogs.getReference().getInstruments().forEach(book.getInstruments()::defineInstrument);
-        book.recomputeBounds();
+        catalogs.getReference().getInstruments().forEach(book::restoreInstrument);
+        book.scanRows(!catalogs.getLog().hasFeature(Feature.ROW_DIGESTS));
         for (BookedAction<Split> split : catalogs.getReference().getActions().getAllSplits()) {
             book.raiseBoundaryDate(split.action().instrumentId(), split.getEpochDay());
         }
@@ -211,6 +213,21 @@ public final class Ledger {
 
     /** Decides, applies and records a booking or a group. */
     public Result applyBookings(Command command, String principal) {
+        if (catalogs.findShards() == null) {
+            return decideBookings(command, principal);
+        }
+        context.recorder().beginBuffering();
+        try {
+            return decideBookings(command, principal);
+        } catch (MissingRowException e) {
+            Result result = Result.ofRejected(Reason.ROWS_ON_SHARD_SERVERS);
+            context.recorder().discardBuffer();
+            context.recorder().recordCommand(command, result, principal);
+            return result;
+        }
+    }
+
+    private Result decideBookings(Command command, String principal) {
         List<? extends Booking> bookings = IdentityCheck.getBookings(command);
         List<Optional<HistoryEntry>> originals = new ArrayList<>();
         for (Booking booking : bookings) {
@@ -311,7 +328,7 @@ public final class Ledger {
         }
         Group repeated = rules.findRepeatedGroup(conflicting);
         if (repeated != null) {
-            return applyBookings(repeated, principal);
+            return decideBookings(repeated, principal);
         }
         rules.recordAttempt(attempts);
         rules.recordOrder();

@@ -8,10 +8,12 @@ import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.CreatePastCut;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.DeleteHistory;
+import io.ruthven.protocol.command.HeaderReport;
 import io.ruthven.protocol.command.MarksChunk;
 import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.ReleaseCut;
 import io.ruthven.protocol.command.SetRetention;
+import io.ruthven.protocol.command.SliceReport;
 
 /** Repeats the lookups of a command on a copy of the catalogs, so that apply finds their blocks in the cache. */
 public final class CatalogReads {
@@ -31,6 +33,8 @@ public final class CatalogReads {
             case DELETE_UNUSED_HISTORY, MARKS_CHUNK, COMMIT_MARKS, COMMIT_DATED_MARKS -> true;
             case CHECKPOINT -> live.getCuts().getRetentionSeconds() > 0;
             case CHECKSUM_REPORT -> !live.getCuts().isInMemory(((ChecksumReport) command).position());
+            case SLICE_REPORT -> !live.getCuts().isInMemory(((SliceReport) command).position());
+            case HEADER_REPORT -> !live.getCuts().isInMemory(((HeaderReport) command).position());
             default -> false;
         };
     }
@@ -46,6 +50,8 @@ public final class CatalogReads {
             case PIN_END_OF_DAY -> readPin((PinEndOfDay) command);
             case RELEASE_CUT -> cuts.findCut(((ReleaseCut) command).position());
             case CHECKSUM_REPORT -> cuts.findCut(((ChecksumReport) command).position());
+            case SLICE_REPORT -> cuts.findCut(((SliceReport) command).position());
+            case HEADER_REPORT -> cuts.findCut(((HeaderReport) command).position());
             case MARKS_CHUNK -> readMarks(((MarksChunk) command).version());
             case COMMIT_MARKS -> readMarks(((CommitMarks) command).version());
             case COMMIT_DATED_MARKS -> {

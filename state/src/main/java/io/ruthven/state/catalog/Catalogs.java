@@ -5,6 +5,8 @@ import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.command.Feature;
+import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.state.client.ClientCatalog;
 import io.ruthven.state.history.HistorySegment;
 import java.util.ArrayList;
@@ -24,6 +26,9 @@ public final class Catalogs {
 
     private static final int MAX_EVICTION_COUNT = 4096;
 
+    /** Bounds the reports on sharded cuts to about 12 MB. A further cut releases the oldest unconfirmed one. */
+    private static final int MAX_UNCONFIRMED_SHARDED_CUT_COUNT = 256;
+
     private final LogState log;
     private final ClientCatalog clients;
     private final ReferenceCatalog reference;
@@ -31,6 +36,8 @@ public final class Catalogs {
     private final CutCatalog cuts;
     private final CheckpointCatalog checkpoints;
     private final List<ChecksumReport> reports = new ArrayList<>();
+    private final BucketDigests digests = new BucketDigests();
+    private @Nullable ShardCatalog shards;
     private ClosedDates closedDates = ClosedDates.NONE;
     private SourceCatalog sources = SourceCatalog.EMPTY;
     private PendingAmendments pending = PendingAmendments.EMPTY;
@@ -85,6 +92,38 @@ public final class Catalogs {
 
     public CheckpointCatalog getCheckpoints() {
         return checkpoints;
+    }
+
+    /** They equal those of the rows under every version, but only checkpoints with {@link Feature#ROW_DIGESTS} have them. */
+    public BucketDigests getDigests() {
+        return digests;
+    }
+
+    /** Returns null while the voters hold the rows. */
+    public @Nullable ShardCatalog findShards() {
+        return shards;
+    }
+
+    public void startSharding(int sliceCount) {
+        shards = new ShardCatalog(sliceCount);
+    }
+
+    /** Adds a cut at the current position. */
+    public void addCut(CutInfo cut) {
+        cuts.putCut(cut);
+        if (shards != null) {
+            shards.putReports(CutReports.createEmpty(cut.position(), digests, shards.getMap().getSliceCount()));
+            if (cuts.getUnconfirmedCuts().size() > MAX_UNCONFIRMED_SHARDED_CUT_COUNT) {
+                releaseCut(cuts.getUnconfirmedCuts().iterator().next().position());
+            }
+            removeObsoleteReports();
+        }
+    }
+
+    /** Confirms a sharded cut, whose root the history gets at the current position. */
+    public void confirmCut(CutRoot root) {
+        cuts.confirmRoot(root, log.getPosition());
+        removeObsoleteReports();
     }
 
     public ClosedDates getClosedDates() {
@@ -160,6 +199,7 @@ public final class Catalogs {
             return;
         }
         deleteHistory(findExpiredPosition());
+        removeObsoleteReports();
         checkpoints.addCheckpoint(log, maxEpochDay, cuts, closedDates);
         int evictableCount = cuts.estimateEvictableCount() + marks.getRecentCount();
         if (evictableCount >= Math.min(MAX_EVICTION_COUNT, MIN_EVICTION_COUNT + stored.getRecordCount() / 4)
@@ -227,6 +267,8 @@ public final class Catalogs {
         LogState logCopy = log.copy();
         Catalogs copy = new Catalogs(logCopy, reference.copy(), marks.copy(logCopy), cuts.copy(), checkpoints.copy());
         copy.reports.addAll(reports);
+        copy.digests.addAll(digests);
+        copy.shards = shards == null ? null : shards.copy();
         copy.closedDates = closedDates;
         copy.pending = pending;
         copy.sources = sources;
@@ -252,6 +294,15 @@ public final class Catalogs {
         if (log.getVersion() >= 3) {
             sources.encode(writer);
         }
+        if (log.hasFeature(Feature.ROW_DIGESTS)) {
+            digests.encode(writer);
+        }
+        if (log.hasFeature(Feature.SHARD_SERVERS)) {
+            writer.writeBoolean(shards != null);
+            if (shards != null) {
+                shards.encode(writer);
+            }
+        }
     }
 
     public static Catalogs decode(ByteReader reader) {
@@ -275,11 +326,23 @@ public final class Catalogs {
         if (log.getVersion() >= 3) {
             catalogs.sources = SourceCatalog.decode(reader);
         }
+        if (log.hasFeature(Feature.ROW_DIGESTS)) {
+            catalogs.digests.decode(reader);
+        }
+        if (log.hasFeature(Feature.SHARD_SERVERS) && reader.readBoolean()) {
+            catalogs.shards = ShardCatalog.decode(reader);
+        }
         catalogs.recentCountAtCheckpoint = catalogs.getRecentCount();
         if (log.getVersion() == 1) {
             catalogs.checkpoints.selectVersion1Files(catalogs.cuts, catalogs.closedDates);
         }
         return catalogs;
+    }
+
+    private void removeObsoleteReports() {
+        if (shards != null) {
+            shards.removeReportsUnless(cuts::isUnconfirmed);
+        }
     }
 
     private long findExpiredPosition() {

@@ -4,6 +4,7 @@ import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.EndOfDay;
+import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.rows.collection.PersistentMap;
 import java.time.LocalDate;
 import java.util.Collection;
@@ -111,6 +112,11 @@ public final class CutCatalog {
         return unconfirmedCuts.values();
     }
 
+    /** Returns whether {@link #getUnconfirmedCuts} has the cut at {@code position}. */
+    public boolean isUnconfirmed(long position) {
+        return unconfirmedCuts.get(position) != null;
+    }
+
     public @Nullable CutInfo findCutByRequestId(String requestId) {
         CutRequest alias = aliases.get(requestId);
         CutInfo recent = alias == null
@@ -149,8 +155,20 @@ public final class CutCatalog {
         CutEntry replaced = recentEntries.get(cut.position());
         putEntry(
                 replaced == null
-                        ? new CutEntry(cut, CutEntry.Retention.RETAINED, false)
-                        : new CutEntry(cut, replaced.retention(), replaced.usesFillTime()));
+                        ? new CutEntry(cut, CutEntry.Retention.RETAINED, false, 0)
+                        : new CutEntry(cut, replaced.retention(), replaced.usesFillTime(), replaced.rootPosition()));
+    }
+
+    /** Requires {@link #isUnconfirmed}. */
+    void confirmRoot(CutRoot root, long rootPosition) {
+        CutEntry entry = Objects.requireNonNull(recentEntries.get(root.position()));
+        CutInfo confirmed = entry.cut().withChecksum(root.getRowCount(), root.computeChecksum());
+        putEntry(new CutEntry(confirmed, entry.retention(), entry.usesFillTime(), rootPosition));
+    }
+
+    /** Returns where the history has the root of the cut at {@code position}, or 0 unless it is sharded, confirmed and retained. */
+    public long findRootPosition(long position) {
+        return findEntry(position).filter(entry -> !entry.isReleased()).map(CutEntry::rootPosition).orElse(0L);
     }
 
     /** Makes the unused {@code requestId} name the cut at {@code position}. */
@@ -165,7 +183,7 @@ public final class CutCatalog {
     public boolean addPastCut(CutInfo cut, int version) {
         CutEntry existing = findEntry(cut.position()).orElse(null);
         if (existing == null) {
-            putEntry(new CutEntry(cut, CutEntry.Retention.PAST, version >= 3));
+            putEntry(new CutEntry(cut, CutEntry.Retention.PAST, version >= 3, 0));
             return true;
         }
         boolean isEndOfDay = existing.cut().endOfDay() != null;
@@ -254,6 +272,11 @@ public final class CutCatalog {
     boolean hasCutBetween(long first, long end) {
         CutInfo cut = retainedCuts.getFloor(end - 1);
         return cut != null && cut.position() >= first;
+    }
+
+    /** Returns whether any cut was ever taken. */
+    public boolean hasCuts() {
+        return getNewestPosition() > 0;
     }
 
     long getNewestPosition() {

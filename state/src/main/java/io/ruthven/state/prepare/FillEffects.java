@@ -1,8 +1,10 @@
 package io.ruthven.state.prepare;
 
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.number.Decimals;
+import io.ruthven.protocol.slice.RowDigest;
 import io.ruthven.rows.collection.Prefetch;
 import io.ruthven.state.history.RecordBatch;
 import java.util.Arrays;
@@ -19,7 +21,8 @@ public final class FillEffects implements RecordBatch {
     private static final int CASH_HIGH = 1;
     private static final int CASH_LOW = 2;
     private static final int INSTRUMENT_AND_RECORD_END = 3;
-    private static final int FIELD_COUNT = 4;
+    private static final int DIGEST_TERM = 4;
+    private static final int FIELD_COUNT = 5;
 
     private final ByteWriter records = new ByteWriter(0);
     private long[] fields = {};
@@ -61,13 +64,17 @@ public final class FillEffects implements RecordBatch {
         if (quantity == 0 || quantity == OVERFLOW || notional == OVERFLOW || factor == OVERFLOW) {
             return false;
         }
+        long key = RowKey.pack(fills.getAccountId(end), fills.getInstrumentId(end));
+        long cashHigh = Math.multiplyHigh(notional, factor);
+        long cashLow = notional * factor;
         int offset = (end++ - start) * FIELD_COUNT;
         if (offset == fields.length) {
             fields = Arrays.copyOf(fields, Math.max(2 * offset, FIELD_COUNT));
         }
         fields[offset + QUANTITY] = quantity;
-        fields[offset + CASH_HIGH] = Math.multiplyHigh(notional, factor);
-        fields[offset + CASH_LOW] = notional * factor;
+        fields[offset + CASH_HIGH] = cashHigh;
+        fields[offset + CASH_LOW] = cashLow;
+        fields[offset + DIGEST_TERM] = RowDigest.computeRowTerm(key, quantity, cashHigh, cashLow);
         fields[offset + INSTRUMENT_AND_RECORD_END] = (long) instrument << Integer.SIZE;
         return true;
     }
@@ -108,6 +115,10 @@ public final class FillEffects implements RecordBatch {
 
     public long getCashLow(int index) {
         return getField(index, CASH_LOW);
+    }
+
+    public long getDigestTerm(int index) {
+        return getField(index, DIGEST_TERM);
     }
 
     @Override

@@ -120,7 +120,13 @@ public final class QueryService {
     private void answerQuery(Query query, Responder responder) {
         AnswerChannel channel = new AnswerChannel(applier.getWatermark(), responder, workers);
         Consumer<byte[]> onAnswer = channel::sendLastFragment;
-        if (query instanceof Query.Positions positions) {
+        if ((query instanceof Query.Positions || query instanceof Query.Rows) && applier.getState().isSharded()) {
+            responder.fail(
+                    ErrorCode.FAILED_PRECONDITION,
+                    "a sharded cluster does not support position reads; download the account's slice of a cut");
+        } else if (query instanceof Query.SliceMap) {
+            createValueSender(applier.getState().getSliceMap()::encode).accept(channel);
+        } else if (query instanceof Query.Positions positions) {
             Response.Failure undefined =
                     ReferenceQueries.checkDefined(positions, applier.getState().getReferenceData());
             if (undefined == null) {

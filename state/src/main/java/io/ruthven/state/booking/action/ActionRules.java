@@ -60,8 +60,11 @@ public final class ActionRules {
         long position = context.getPosition() + 1;
         Function<List<DatedRows>, BulkChanges> planner = createPlanner(booking, position);
         CompletableFuture<List<DatedRows>> read = booking instanceof CorporateAction action
-                ? context.positions().readInstrumentRows(action.instrumentId())
+                ? context.book().getRowReader().readInstrumentRows(action.instrumentId())
                 : CompletableFuture.completedFuture(List.of());
+        if (read == null) {
+            return CompletableFuture.allOf();
+        }
         return read.thenAcceptAsync(
                 rows -> {
                     try {
@@ -86,7 +89,7 @@ public final class ActionRules {
             return plan.outcome().get();
         }
         List<DatedRows> rows = booking instanceof CorporateAction action
-                ? context.positions().findInstrumentRows(action.instrumentId())
+                ? context.book().getRowReader().findInstrumentRows(action.instrumentId())
                 : List.of();
         return createPlanner(booking, context.getPosition()).apply(rows);
     }

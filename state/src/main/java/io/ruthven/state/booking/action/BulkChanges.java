@@ -62,7 +62,7 @@ public final class BulkChanges {
         Delta delta = Delta.of(change, instrument.getUnits(), epochDay);
         changes.addChange(change);
         if (change.removed()) {
-            removals.addRow(change);
+            removals.addRow(delta);
         } else {
             deltasByInstrument
                     .computeIfAbsent(instrument.id(), id -> new DeltaSet(id, epochDay))
@@ -99,7 +99,7 @@ public final class BulkChanges {
             context.recorder().recordCommand(new PutInstrument(generatedInstrument), result, principal);
         }
         deltasByInstrument.values().forEach(context.book()::addDeltas);
-        int[] removedAccountIds = removals.flushTo(context.positions());
+        int[] removedAccountIds = removals.flushTo(context.book());
         if (context.isAtLeastVersion3()
                 && booking instanceof Retirement retirement
                 && !retirement.removesInstrument()) {

@@ -3,6 +3,7 @@ package io.ruthven.state.booking.context;
 import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.number.Int128;
+import io.ruthven.state.catalog.BucketDigests;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -11,6 +12,7 @@ public final class DeltaSet {
     private final int instrumentId;
     private final int epochDay;
     private final RowBatch rows = new RowBatch();
+    private final BucketDigests digests = new BucketDigests();
     private long quantityMagnitude;
     private long cashMagnitude;
 
@@ -22,6 +24,7 @@ public final class DeltaSet {
     public void addDelta(Delta delta) {
         Int128 cash = delta.cash();
         rows.addRow(RowKey.pack(delta.accountId(), instrumentId), delta.quantity(), cash.high(), cash.low());
+        digests.addAmounts(delta.accountId(), instrumentId, delta.quantity(), cash.high(), cash.low());
         quantityMagnitude = OverflowGuard.addSaturated(quantityMagnitude, OverflowGuard.getMagnitude(delta.quantity()));
         cashMagnitude = OverflowGuard.addSaturated(cashMagnitude, OverflowGuard.getMagnitude(cash.high()));
     }
@@ -36,6 +39,10 @@ public final class DeltaSet {
 
     public RowBatch getRows() {
         return rows;
+    }
+
+    BucketDigests getDigests() {
+        return digests;
     }
 
     /** Returns a bound on the quantity that the set adds to any one row. */

@@ -13,6 +13,7 @@ import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.history.EncodedChanges;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.RecordKind;
@@ -25,6 +26,7 @@ import io.ruthven.state.history.PreloadedRecords;
 import io.ruthven.state.prepare.FillEffects;
 import io.ruthven.state.prepare.PreparedBatch;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -46,11 +48,16 @@ public final class HistoryRecorder {
 
     private static final EncodedChanges NO_CHANGES = new EncodedChanges();
 
+    /** The key and the value of a record of chain state that is not yet in the history. */
+    private record BufferedChain(FillId id, int revision, int keyLength, byte[] bytes) {}
+
     private final FillHistory history;
     private final LogState log;
     private final ByteWriter record = new ByteWriter();
     private final long[] prefetchedHashes = new long[4];
     private final RecentFills recentFills = new RecentFills();
+    private final List<BufferedChain> bufferedChains = new ArrayList<>();
+    private boolean isBuffering;
     private int maxEpochDay = NO_DATE;
     private @Nullable PreloadedRecords preloadedRecords;
 
@@ -163,10 +170,45 @@ public final class HistoryRecorder {
         recentFills.evictFill(hashWrittenKey(writeBookingKey(id)));
         int keyLength = writeChainKey(id, revision);
         encoder.accept(RecordKind.CHAIN.writeTag(record));
-        appendRecord(id.getEpochDay(), keyLength);
+        if (isBuffering) {
+            bufferedChains.add(new BufferedChain(id, revision, keyLength, record.toByteArray()));
+        } else {
+            appendRecord(id.getEpochDay(), keyLength);
+        }
+    }
+
+    /** Makes {@link #recordChain} revocable until the next other record, which every result has. {@link #findChain} sees it. */
+    public void beginBuffering() {
+        isBuffering = true;
+    }
+
+    public void discardBuffer() {
+        bufferedChains.clear();
+        isBuffering = false;
+    }
+
+    /** Records a confirmed root in parts, which only the state machine reads. */
+    public void recordCutRoot(CutRoot root) {
+        ByteWriter encoded = new ByteWriter();
+        root.encode(encoded);
+        for (int offset = 0; offset < encoded.getLength(); ) {
+            record.clear();
+            RecordKind.CUT_ROOT.writeTag(record);
+            int length = Math.min(encoded.getLength() - offset, FillHistory.MAX_RECORD_BYTES - record.getLength());
+            record.writeRaw(encoded.getArray(), offset, length);
+            appendRecord(NO_DATE, 0);
+            offset += length;
+        }
     }
 
     public <T> @Nullable T findChain(FillId id, int revision, Function<ByteReader, T> decoder) {
+        for (BufferedChain chain : bufferedChains) {
+            if (chain.revision == revision && chain.id.equals(id)) {
+                ByteReader value = new ByteReader(chain.bytes, chain.keyLength, chain.bytes.length - chain.keyLength);
+                RecordKind.readTag(value);
+                return decoder.apply(value);
+            }
+        }
         HistoryRecord found = findRecord(id, revision);
         return found == null ? null : decoder.apply(openChainValue(found));
     }
@@ -322,9 +364,17 @@ public final class HistoryRecorder {
     }
 
     private void appendRecord(int epochDay, int keyLength) {
-        byte[] bytes = record.getArray();
+        if (isBuffering) {
+            bufferedChains.forEach(
+                    chain -> appendBytes(chain.id.getEpochDay(), chain.keyLength, chain.bytes, chain.bytes.length));
+            discardBuffer();
+        }
+        appendBytes(epochDay, keyLength, record.getArray(), record.getLength());
+    }
+
+    private void appendBytes(int epochDay, int keyLength, byte[] bytes, int length) {
         long hash = keyLength == 0 ? 0 : history.hashKey(bytes, 0, keyLength);
         maxEpochDay = Math.max(maxEpochDay, epochDay);
-        history.append(log.getPosition(), epochDay, hash, bytes, 0, keyLength, record.getLength(), bytes, 0);
+        history.append(log.getPosition(), epochDay, hash, bytes, 0, keyLength, length, bytes, 0);
     }
 }

@@ -148,7 +148,7 @@ public final class InstrumentTable implements InstrumentView {
                 && ((long) FIELD.getAcquire(current[index >>> PAGE_BITS], getOffset(index) + SCALES) & HAS_ROWS) != 0;
     }
 
-    public void markHasRows(int index) {
+    void markHasRows(int index) {
         if (!hasRows(index)) {
             FIELD.setRelease(pages[index >>> PAGE_BITS], getOffset(index) + SCALES, getField(index, SCALES) | HAS_ROWS);
         }

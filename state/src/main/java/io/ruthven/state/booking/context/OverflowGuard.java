@@ -2,6 +2,7 @@ package io.ruthven.state.booking.context;
 
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.number.Int128;
@@ -10,6 +11,11 @@ import io.ruthven.rows.position.Balance;
 import io.ruthven.rows.position.DatedRows;
 import io.ruthven.rows.position.PositionStore;
 import io.ruthven.rows.position.RowDates;
+import io.ruthven.state.catalog.BucketDigests;
+import io.ruthven.state.catalog.Catalogs;
+import io.ruthven.state.catalog.ShardCatalog;
+import io.ruthven.state.catalog.SliceAllowances;
+import io.ruthven.state.prepare.FillEffects;
 import io.ruthven.state.prepare.FillList;
 import io.ruthven.state.prepare.ReferenceView;
 import java.util.HashMap;
@@ -21,11 +27,17 @@ import org.jspecify.annotations.Nullable;
  * Guards the position shards, which cannot reject. For each instrument it keeps upper bounds on the absolute quantity
  * and cash of any row, and reads a row only when a bound could overflow. A bound selects the method of the check, never
  * its outcome, so replicas may hold different bounds: a restore recomputes them from the rows.
+ *
+ * <p>If shard servers hold the rows, {@link SliceAllowances} replace the bounds, and nothing is stored. Either way every
+ * change of a row's amounts passes through here, and is added to the {@link BucketDigests}.
  */
 public final class OverflowGuard {
     private static final int MIN_FAILURES_PER_RECOMPUTE = 64;
 
     private final PositionStore positions;
+    private final BucketDigests digests;
+    private final @Nullable ShardCatalog shards;
+    private final RowReader rowReader;
     private final KeyIndexer accountIds;
     private final InstrumentTable instruments;
     private final KeyIndexer instrumentIds;
@@ -35,8 +47,11 @@ public final class OverflowGuard {
     /** For each instrument whose bounds have failed, how many more failures pay for reading all of its rows. */
     private final Map<Integer, Integer> failuresUntilRecompute = new HashMap<>();
 
-    public OverflowGuard(PositionStore positions, long hashSeed) {
+    public OverflowGuard(PositionStore positions, Catalogs catalogs, long hashSeed) {
         this.positions = positions;
+        this.digests = catalogs.getDigests();
+        this.shards = catalogs.findShards();
+        this.rowReader = shards == null ? RowReader.ofLocalRows(positions) : RowReader.ofRemoteRows();
         this.accountIds = new KeyIndexer(hashSeed);
         this.instruments = new InstrumentTable(hashSeed);
         this.instrumentIds = instruments.getIds();
@@ -51,13 +66,36 @@ public final class OverflowGuard {
         return instruments;
     }
 
+    public RowReader getRowReader() {
+        return rowReader;
+    }
+
     public void defineAccount(Account account) {
         accountIds.addKey(account.id());
     }
 
-    /** Sets each instrument's bounds to the largest magnitudes among its rows. */
-    public void recomputeBounds() {
-        positions.scanRows(this::includeRows);
+    /** Defines an instrument of a restored state, before {@link #scanRows}. */
+    public void restoreInstrument(Instrument instrument) {
+        instruments.defineInstrument(instrument);
+        if (shards != null && shards.hasRows(instrument.id())) {
+            instruments.markHasRows(instrumentIds.findIndex(instrument.id()));
+        }
+    }
+
+    /** Sets each instrument's bounds to the largest magnitudes among its rows. If {@code addsDigests}, these must be 0. */
+    public void scanRows(boolean addsDigests) {
+        positions.scanRows(datedRows -> {
+            includeRows(datedRows);
+            RowBatch rows = datedRows.getRows();
+            for (int row = 0; addsDigests && row < rows.getRowCount(); row++) {
+                digests.addAmounts(
+                        rows.getAccountId(row),
+                        rows.getInstrumentId(row),
+                        rows.getQuantity(row),
+                        rows.getCashHigh(row),
+                        rows.getCashLow(row));
+            }
+        });
     }
 
     public void removeInstrument(int instrumentId) {
@@ -92,25 +130,53 @@ public final class OverflowGuard {
         return instruments.hasRows(instrumentIds.findIndex(instrumentId));
     }
 
-    /** Adds the amounts to the bounds of an instrument, unless these would then no longer exclude overflow. */
-    public boolean tryRaiseBounds(int instrumentIndex, long quantity, long cashHigh) {
-        return instruments.tryRaiseBounds(instrumentIndex, getMagnitude(quantity), getMagnitude(cashHigh));
+    public void markHasRows(int instrumentIndex, int instrumentId) {
+        if (!instruments.hasRows(instrumentIndex)) {
+            instruments.markHasRows(instrumentIndex);
+            if (shards != null) {
+                shards.markHasRows(instrumentId);
+            }
+        }
+    }
+
+    /** Raises the bounds for the fill at {@code index}, or charges its slice, unless that would not exclude overflow. */
+    public boolean tryRaiseBounds(FillList fills, FillEffects effects, int index) {
+        long quantityMagnitude = getMagnitude(effects.getQuantity(index));
+        long cashMagnitude = getMagnitude(effects.getCashHigh(index));
+        return shards == null
+                ? instruments.tryRaiseBounds(effects.getInstrumentIndex(index), quantityMagnitude, cashMagnitude)
+                : shards.getAllowances().tryCharge(fills.getAccountId(index), quantityMagnitude, cashMagnitude);
+    }
+
+    /** Undoes {@link #tryRaiseBounds} for a fill that the general rules will decide. A bound may stay too high. */
+    public void refundFill(FillList fills, FillEffects effects, int index) {
+        if (shards != null) {
+            shards.getAllowances()
+                    .refundCharge(
+                            fills.getAccountId(index),
+                            getMagnitude(effects.getQuantity(index)),
+                            getMagnitude(effects.getCashHigh(index)));
+        }
     }
 
     /** Adds amounts that {@link #tryRaiseBounds} has accepted to the row of the fill at {@code index}. */
-    public void addFill(FillList fills, int index, long quantity, long cashHigh, long cashLow) {
-        positions.addDelta(
-                fills.getAccountId(index),
-                fills.getInstrumentId(index),
-                fills.getEpochDay(index),
-                quantity,
-                cashHigh,
-                cashLow);
+    public void addFill(FillList fills, FillEffects effects, int index) {
+        int accountId = fills.getAccountId(index);
+        digests.addTerm(accountId, effects.getDigestTerm(index));
+        if (shards == null) {
+            positions.addDelta(
+                    accountId,
+                    fills.getInstrumentId(index),
+                    fills.getEpochDay(index),
+                    effects.getQuantity(index),
+                    effects.getCashHigh(index),
+                    effects.getCashLow(index));
+        }
     }
 
     /** Throws {@link RejectionException} if a row would be out of range after all of {@code deltas}. */
     public void checkOverflow(List<Delta> deltas) {
-        if (!areWithinBounds(deltas)) {
+        if (shards == null ? !areWithinBounds(deltas) : !areWithinAllowances(deltas, shards.getAllowances())) {
             sumDeltas(deltas, Map.of()).values().forEach(RowTotal::rejectIfOutOfRange);
         }
     }
@@ -129,6 +195,14 @@ public final class OverflowGuard {
     /** Adds a checked delta. Shards add modulo 2^64 and 2^128, so only the net effect of a command must be in range. */
     public void addDelta(Delta delta) {
         Int128 cash = delta.cash();
+        digests.addAmounts(delta.accountId(), delta.instrumentId(), delta.quantity(), cash.high(), cash.low());
+        if (shards != null) {
+            markHasRows(instrumentIds.findIndex(delta.instrumentId()), delta.instrumentId());
+            if (!tryCharge(delta, shards.getAllowances())) {
+                throw new IllegalStateException(delta + " exceeds the allowance of its slice");
+            }
+            return;
+        }
         raiseBounds(delta.instrumentId(), getMagnitude(delta.quantity()), getMagnitude(cash.high()));
         positions.addDelta(
                 delta.accountId(), delta.instrumentId(), delta.tradeDate(), delta.quantity(), cash.high(), cash.low());
@@ -141,14 +215,38 @@ public final class OverflowGuard {
         }
     }
 
-    /** Adds checked deltas, in constant time. They must not change afterwards. */
+    /** Adds checked deltas, in constant time. They must not change afterwards. Requires local rows. */
     public void addDeltas(DeltaSet deltas) {
+        digests.addAll(deltas.getDigests());
         raiseBounds(deltas.getInstrumentId(), deltas.getQuantityMagnitude(), deltas.getCashMagnitude());
         positions.addDeltas(deltas.getRows(), deltas.getEpochDay());
     }
 
+    /** Removes rows of one instrument in constant time. {@code digestChanges} has their negated amounts. Requires local rows. */
+    void removeRows(int instrumentId, int[] sortedAccountIds, BucketDigests digestChanges) {
+        digests.addAll(digestChanges);
+        positions.removeRows(instrumentId, sortedAccountIds);
+    }
+
     public @Nullable Balance findBalance(int accountId, int instrumentId) {
-        return positions.findBalance(accountId, instrumentId);
+        return rowReader.findBalance(accountId, instrumentId);
+    }
+
+    /** Changes nothing. */
+    private static boolean areWithinAllowances(List<Delta> deltas, SliceAllowances allowances) {
+        int chargedCount = 0;
+        while (chargedCount < deltas.size() && tryCharge(deltas.get(chargedCount), allowances)) {
+            chargedCount++;
+        }
+        for (Delta delta : deltas.subList(0, chargedCount)) {
+            allowances.refundCharge(
+                    delta.accountId(), getMagnitude(delta.quantity()), getMagnitude(delta.cash().high()));
+        }
+        return chargedCount == deltas.size();
+    }
+
+    private static boolean tryCharge(Delta delta, SliceAllowances allowances) {
+        return allowances.tryCharge(delta.accountId(), getMagnitude(delta.quantity()), getMagnitude(delta.cash().high()));
     }
 
     /** Assumes the worst case, in which all deltas hit one row. */
@@ -178,7 +276,7 @@ public final class OverflowGuard {
         if (remainingCount == 0) {
             instruments.resetBounds(instrumentIds.findIndex(instrumentId));
             remainingCount = MIN_FAILURES_PER_RECOMPUTE;
-            for (DatedRows rows : positions.findInstrumentRows(instrumentId)) {
+            for (DatedRows rows : rowReader.findInstrumentRows(instrumentId)) {
                 includeRows(rows);
                 remainingCount += rows.getRowCount();
             }

@@ -58,7 +58,7 @@ public final class FillFastPath {
             return 0;
         }
         FillEffects effects = calculator.getOrComputeEffects(batch, start, end);
-        end = raiseBounds(effects, start, Math.min(end, effects.getEnd()));
+        end = raiseBounds(batch.getFills(), effects, start, Math.min(end, effects.getEnd()));
         if (start == end) {
             return 0;
         }
@@ -78,7 +78,11 @@ public final class FillFastPath {
             return false;
         }
         FillEffects effects = calculator.getOrComputeEffects(batch, start, end);
-        if (effects.getEnd() < end || raiseBounds(effects, start, end) < end) {
+        int raisedEnd = effects.getEnd() < end ? start : raiseBounds(batch.getFills(), effects, start, end);
+        if (raisedEnd < end) {
+            for (int index = start; index < raisedEnd; index++) {
+                book.refundFill(batch.getFills(), effects, index);
+            }
             return false;
         }
         for (int index = start; index < end; index++) {
@@ -93,7 +97,7 @@ public final class FillFastPath {
         if (effects.getEnd() == index) {
             return false;
         }
-        markInstruments(effects, index, index + 1);
+        markInstruments(fills, effects, index, index + 1);
         addToRows(fills, effects, index, index + 1);
         counters.countFills(fills, index, index + 1, position, timestampMicros);
         return true;
@@ -125,12 +129,11 @@ public final class FillFastPath {
     }
 
     /** Also checks that no fill precedes an opening position or a split. */
-    private int raiseBounds(FillEffects effects, int start, int end) {
+    private int raiseBounds(FillList fills, FillEffects effects, int start, int end) {
         int index = start;
         while (index < end
                 && !instruments.mayPrecedeBoundary(effects.getInstrumentIndex(index), effects.getTradeDate(index))
-                && book.tryRaiseBounds(
-                        effects.getInstrumentIndex(index), effects.getQuantity(index), effects.getCashHigh(index))) {
+                && book.tryRaiseBounds(fills, effects, index)) {
             index++;
         }
         return index;
@@ -139,7 +142,7 @@ public final class FillFastPath {
     private void commitFills(PreparedBatch batch, FillEffects effects, int start, int end, long firstPosition) {
         // A batch has effects only for instruments with rows.
         if (effects != batch.getEffects()) {
-            markInstruments(effects, start, end);
+            markInstruments(batch.getFills(), effects, start, end);
         }
         addToRows(batch.getFills(), effects, start, end);
         recorder.getRecentFills().addFills(batch, start, end, firstPosition);
@@ -149,17 +152,16 @@ public final class FillFastPath {
                 effects, start, end, firstPosition, context.attribution().createStamp());
     }
 
-    private void markInstruments(FillEffects effects, int start, int end) {
+    private void markInstruments(FillList fills, FillEffects effects, int start, int end) {
         for (int index = start; index < end; index++) {
-            instruments.markHasRows(effects.getInstrumentIndex(index));
+            book.markHasRows(effects.getInstrumentIndex(index), fills.getInstrumentId(index));
         }
     }
 
     private void addToRows(FillList fills, FillEffects effects, int start, int end) {
         for (int index = start; index < end; index++) {
 
-            book.addFill(
-                    fills, index, effects.getQuantity(index), effects.getCashHigh(index), effects.getCashLow(index));
+            book.addFill(fills, effects, index);
         }
     }
 }

@@ -1,0 +1,117 @@
+package io.ruthven.state.catalog;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.HeaderReport;
+import io.ruthven.protocol.command.SliceReport;
+import io.ruthven.protocol.cut.CutRoot;
+import io.ruthven.protocol.slice.SlicePiece;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The reports on one unconfirmed cut of a sharded cluster, and the voters' digests at its position. Immutable. */
+public final class CutReports {
+    /** Equal reports of distinct shard servers that confirm a slice. */
+    private static final int REQUIRED_COPY_COUNT = 2;
+
+    private final long position;
+    private final List<Long> sliceDigests;
+    private final PieceReports<HeaderHashes> header;
+    private final List<PieceReports<SlicePiece>> slices;
+
+    private CutReports(
+            long position,
+            List<Long> sliceDigests,
+            PieceReports<HeaderHashes> header,
+            List<PieceReports<SlicePiece>> slices) {
+        this.position = position;
+        this.sliceDigests = sliceDigests;
+        this.header = header;
+        this.slices = slices;
+    }
+
+    static CutReports createEmpty(long position, BucketDigests digests, int sliceCount) {
+        return new CutReports(
+                position,
+                IntStream.range(0, sliceCount)
+                        .mapToObj(slice -> digests.getSliceDigest(slice, sliceCount))
+                        .toList(),
+                PieceReports.createEmpty(),
+                Collections.nCopies(sliceCount, PieceReports.createEmpty()));
+    }
+
+    public long getPosition() {
+        return position;
+    }
+
+    public @Nullable HeaderHashes findConfirmedHeader() {
+        return header.confirmed();
+    }
+
+    public boolean hasExpectedDigest(SlicePiece piece) {
+        return piece.summary().rowDigest() == sliceDigests.get(piece.slice());
+    }
+
+    public boolean contradictsConfirmed(SlicePiece piece) {
+        return slices.get(piece.slice()).contradictsConfirmed(piece);
+    }
+
+    public boolean contradictsConfirmed(HeaderReport report) {
+        return header.contradictsConfirmed(HeaderHashes.of(report));
+    }
+
+    /** Returns null if {@code report} adds nothing. */
+    public @Nullable CutReports withHeaderReport(HeaderReport report, int requiredReportCount) {
+        PieceReports<HeaderHashes> next =
+                header.withReport(report.replicaId(), HeaderHashes.of(report), requiredReportCount);
+        return next.equals(header) ? null : new CutReports(position, sliceDigests, next, slices);
+    }
+
+    /** Returns null if {@code report} adds nothing. */
+    public @Nullable CutReports withSliceReport(SliceReport report) {
+        List<PieceReports<SlicePiece>> next = new ArrayList<>(slices);
+        for (SlicePiece piece : report.pieces()) {
+            next.set(piece.slice(), next.get(piece.slice()).withReport(report.shardId(), piece, REQUIRED_COPY_COUNT));
+        }
+        return next.equals(slices) ? null : new CutReports(position, sliceDigests, header, next);
+    }
+
+    /** Returns the root if every piece is confirmed, and otherwise null. */
+    public @Nullable CutRoot findRoot() {
+        HeaderHashes hashes = header.confirmed();
+        List<SlicePiece> pieces = slices.stream()
+                .map(PieceReports::confirmed)
+                .takeWhile(Objects::nonNull)
+                .toList();
+        return hashes == null || pieces.size() < slices.size()
+                ? null
+                : new CutRoot(position, hashes.headerHash(), hashes.referenceHash(), pieces);
+    }
+
+    /** Confirmed slices stay confirmed. */
+    CutReports withoutShard(int shardId) {
+        return new CutReports(
+                position,
+                sliceDigests,
+                header,
+                slices.stream().map(slice -> slice.withoutServer(shardId)).toList());
+    }
+
+    void encode(ByteWriter writer) {
+        writer.writeVarLong(position).writeList(sliceDigests, (digest, output) -> output.writeLong(digest));
+        header.encode(writer, HeaderHashes::encode);
+        writer.writeList(slices, (slice, output) -> slice.encode(output, SlicePiece::encode));
+    }
+
+    static CutReports decode(ByteReader reader) {
+        return new CutReports(
+                reader.readVarLong(),
+                reader.readList(ByteReader::readLong),
+                PieceReports.decode(reader, HeaderHashes::decode),
+                reader.readList(input -> PieceReports.decode(input, SlicePiece::decode)));
+    }
+}
