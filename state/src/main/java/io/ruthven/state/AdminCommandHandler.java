@@ -139,7 +139,8 @@ final class AdminCommandHandler {
             case RESET_LOG_TIME -> applyAction(this::resetLogTime);
             case CHECKSUM_REPORT -> addReport((ChecksumReport) command);
             case DELETE_HISTORY, DELETE_UNUSED_HISTORY -> deleteHistory((DeleteHistory) command);
-            case RESEND -> applyAction(() -> catalogs.setSources(catalogs.getSources().withResend((Resend) command)));
+            case RESEND ->
+                applyAction(() -> catalogs.setSources(catalogs.getSources().withResend((Resend) command)));
             case START_SHARDING -> shardRules.startSharding((StartSharding) command);
             case REGISTER_SHARD -> shardRules.registerShard((RegisterShard) command);
             case ASSIGN_COPY -> shardRules.assignCopy((AssignCopy) command);
@@ -147,7 +148,22 @@ final class AdminCommandHandler {
             case HEADER_REPORT -> shardRules.addHeaderReport((HeaderReport) command);
             case UPDATE_INSTRUMENT, UPDATE_ACCOUNT ->
                 throw new IllegalArgumentException(command.getType() + " must be merged into its definition");
-            case FILL, CANCEL, CORRECTION, GROUP, OPENING_POSITION, ADJUSTMENT, TRANSFER, EXPIRY, SPLIT, CHECKED_CANCEL, CHECKED_CORRECTION, DELIVERING_EXPIRY, REVERSAL, RETIREMENT, QUANTITY_CANCEL, ALIASED_GROUP -> throw new IllegalArgumentException(command.getType() + " is a booking");
+            case FILL,
+                    CANCEL,
+                    CORRECTION,
+                    GROUP,
+                    OPENING_POSITION,
+                    ADJUSTMENT,
+                    TRANSFER,
+                    EXPIRY,
+                    SPLIT,
+                    CHECKED_CANCEL,
+                    CHECKED_CORRECTION,
+                    DELIVERING_EXPIRY,
+                    REVERSAL,
+                    RETIREMENT,
+                    QUANTITY_CANCEL,
+                    ALIASED_GROUP -> throw new IllegalArgumentException(command.getType() + " is a booking");
         };
     }
 
@@ -178,8 +194,35 @@ final class AdminCommandHandler {
             case CLOSE_DATES -> endOfDayRules.applyClosing((CloseDates) command);
             case RELEASE_CUT, SET_RETENTION, DELETE_HISTORY, CHECKPOINT, CHECKSUM_REPORT, DESCRIBE_CUT -> {}
             case DELETE_UNUSED_HISTORY, RESEND, SLICE_REPORT, HEADER_REPORT -> {}
-            case PUT_INSTRUMENT, PUT_ACCOUNT, CREATE_PAST_CUT, ADVANCE_LOG_TIME, DISMISS_PENDING, GENESIS, RESET_LOG_TIME, START_SHARDING, REGISTER_SHARD, ASSIGN_COPY -> applyCommand(command);
-            case UPDATE_INSTRUMENT, UPDATE_ACCOUNT, FILL, CANCEL, CORRECTION, GROUP, OPENING_POSITION, ADJUSTMENT, TRANSFER, EXPIRY, SPLIT, CHECKED_CANCEL, CHECKED_CORRECTION, DELIVERING_EXPIRY, REVERSAL, RETIREMENT, QUANTITY_CANCEL, ALIASED_GROUP -> throw new IllegalArgumentException(command.getType() + " is not recorded as an administrative command");
+            case PUT_INSTRUMENT,
+                    PUT_ACCOUNT,
+                    CREATE_PAST_CUT,
+                    ADVANCE_LOG_TIME,
+                    DISMISS_PENDING,
+                    GENESIS,
+                    RESET_LOG_TIME,
+                    START_SHARDING,
+                    REGISTER_SHARD,
+                    ASSIGN_COPY -> applyCommand(command);
+            case UPDATE_INSTRUMENT,
+                    UPDATE_ACCOUNT,
+                    FILL,
+                    CANCEL,
+                    CORRECTION,
+                    GROUP,
+                    OPENING_POSITION,
+                    ADJUSTMENT,
+                    TRANSFER,
+                    EXPIRY,
+                    SPLIT,
+                    CHECKED_CANCEL,
+                    CHECKED_CORRECTION,
+                    DELIVERING_EXPIRY,
+                    REVERSAL,
+                    RETIREMENT,
+                    QUANTITY_CANCEL,
+                    ALIASED_GROUP ->
+                throw new IllegalArgumentException(command.getType() + " is not recorded as an administrative command");
         }
     }
 

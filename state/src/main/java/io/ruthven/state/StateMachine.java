@@ -261,6 +261,11 @@ public final class StateMachine {
         return log.getTimestampMicros();
     }
 
+    /** Returns a copy, made in constant time, that any thread may read. */
+    public LogState getLog() {
+        return log.copy();
+    }
+
     public long getActivationPosition() {
         return log.getActivationPosition();
     }

@@ -10,6 +10,7 @@ import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Adjustment;
 import io.ruthven.protocol.command.AdvanceLogTime;
 import io.ruthven.protocol.command.AliasCheck;
+import io.ruthven.protocol.command.AssignCopy;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.ChecksumReport;
@@ -28,12 +29,14 @@ import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.FreezeDates;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Group;
+import io.ruthven.protocol.command.HeaderReport;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.command.MarksVersion;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
+import io.ruthven.protocol.command.RegisterShard;
 import io.ruthven.protocol.command.ReleaseCut;
 import io.ruthven.protocol.command.Resend;
 import io.ruthven.protocol.command.ResetLogTime;
@@ -41,11 +44,16 @@ import io.ruthven.protocol.command.RestoreMarks;
 import io.ruthven.protocol.command.Retirement;
 import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.SetRetention;
+import io.ruthven.protocol.command.SliceReport;
 import io.ruthven.protocol.command.Split;
+import io.ruthven.protocol.command.StartSharding;
 import io.ruthven.protocol.command.Trade;
 import io.ruthven.protocol.command.Transfer;
 import io.ruthven.protocol.command.UpdateAccount;
 import io.ruthven.protocol.command.UpdateInstrument;
+import io.ruthven.protocol.slice.PieceHash;
+import io.ruthven.protocol.slice.SlicePiece;
+import io.ruthven.protocol.slice.SliceSummary;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -58,6 +66,7 @@ import java.util.UUID;
 /** Generates every type of command for two accounts and few units, so that rows are often flat and dates end often. */
 final class TinyBookGenerator {
     private static final List<Integer> INSTRUMENT_IDS = List.of(STOCK, OPTION, 9);
+    private static final PieceHash ZERO_HASH = new PieceHash(0, 0, 0, 0);
 
     private final SplittableRandom random;
     private final List<Command> bookings = new ArrayList<>();
@@ -143,6 +152,12 @@ final class TinyBookGenerator {
                 new DismissPending(generateId(), "never sent"),
                 new RestoreMarks(name, 1, false, new byte[1]),
                 new Genesis(new UUID(random.nextLong(), 0), 0, StateMachine.VERSION),
+                new StartSharding(2),
+                new RegisterShard(1, name, new UUID(0, position)),
+                new AssignCopy(1, List.of(0)),
+                new SliceReport(
+                        position, 1, new UUID(0, 0), List.of(new SlicePiece(0, ZERO_HASH, new SliceSummary(0, 0, 0)))),
+                new HeaderReport(position, 1, ZERO_HASH, ZERO_HASH),
                 new ChecksumReport(ChecksumReport.Subject.CUT, position, 1 + random.nextInt(3), 0, "00"));
         return commands.get(random.nextInt(commands.size()));
     }

@@ -112,7 +112,8 @@ public final class Catalogs {
     public void addCut(CutInfo cut) {
         cuts.putCut(cut);
         if (shards != null) {
-            shards.putReports(CutReports.createEmpty(cut.position(), digests, shards.getMap().getSliceCount()));
+            shards.putReports(CutReports.createEmpty(
+                    cut.position(), digests, shards.getMap().getSliceCount()));
             if (cuts.getUnconfirmedCuts().size() > MAX_UNCONFIRMED_SHARDED_CUT_COUNT) {
                 releaseCut(cuts.getUnconfirmedCuts().iterator().next().position());
             }

@@ -168,7 +168,10 @@ public final class CutCatalog {
 
     /** Returns where the history has the root of the cut at {@code position}, or 0 unless it is sharded, confirmed and retained. */
     public long findRootPosition(long position) {
-        return findEntry(position).filter(entry -> !entry.isReleased()).map(CutEntry::rootPosition).orElse(0L);
+        return findEntry(position)
+                .filter(entry -> !entry.isReleased())
+                .map(CutEntry::rootPosition)
+                .orElse(0L);
     }
 
     /** Makes the unused {@code requestId} name the cut at {@code position}. */

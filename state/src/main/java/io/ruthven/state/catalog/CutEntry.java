@@ -56,7 +56,11 @@ record CutEntry(CutInfo cut, Retention retention, boolean usesFillTime, long roo
     static CutEntry decode(ByteReader reader) {
         CutInfo cut = CutInfo.decode(reader);
         int code = reader.readVarInt(2 * FILL_TIME_OFFSET - 1);
-        return new CutEntry(cut, Retention.values()[code % FILL_TIME_OFFSET], code >= FILL_TIME_OFFSET, cut.formatVersion() == CutRoot.FORMAT_VERSION ? reader.readVarLong() : 0);
+        return new CutEntry(
+                cut,
+                Retention.values()[code % FILL_TIME_OFFSET],
+                code >= FILL_TIME_OFFSET,
+                cut.formatVersion() == CutRoot.FORMAT_VERSION ? reader.readVarLong() : 0);
     }
 
     CatalogEntry toCatalogEntry() {

@@ -23,6 +23,7 @@ public final class LogState {
     private long leaderTimeMicros;
     private long activationPosition;
     private long version3Position;
+    private long version4Position;
     private List<TimeReset> timeResets = List.of();
     private long term;
     private long termStartPosition;
@@ -103,6 +104,11 @@ public final class LogState {
         return version3Position;
     }
 
+    /** Returns the position of the genesis that raised the version above 3, or 0 before that. */
+    public long getVersion4Position() {
+        return version4Position;
+    }
+
     /** Adopts the cluster ID and any higher version of {@code next}. The first hash seed stays: indexes depend on it. */
     public void setGenesis(Genesis next) {
         if (getVersion() == 1 && next.stateMachineVersion() > 1) {
@@ -111,18 +117,22 @@ public final class LogState {
         if (getVersion() < 3 && next.stateMachineVersion() >= 3) {
             version3Position = position;
         }
+        if (getVersion() < 4 && next.stateMachineVersion() >= 4) {
+            version4Position = position;
+        }
         genesis = genesis == null
                 ? next
                 : new Genesis(next.clusterId(), genesis.hashSeed(), Math.max(getVersion(), next.stateMachineVersion()));
     }
 
-    LogState copy() {
+    public LogState copy() {
         LogState copy = new LogState();
         copy.position = position;
         copy.timestampMicros = timestampMicros;
         copy.timeResets = timeResets;
         copy.activationPosition = activationPosition;
         copy.version3Position = version3Position;
+        copy.version4Position = version4Position;
         copy.term = term;
         copy.termStartPosition = termStartPosition;
         copy.termStarts = termStarts;
@@ -147,6 +157,9 @@ public final class LogState {
         if (getVersion() >= 3) {
             writer.writeVarLong(version3Position);
         }
+        if (hasFeature(Feature.SELF_CONTAINED_HISTORY)) {
+            writer.writeVarLong(version4Position);
+        }
     }
 
     static LogState decode(ByteReader reader) {
@@ -163,6 +176,9 @@ public final class LogState {
         }
         if (log.getVersion() >= 3) {
             log.version3Position = reader.readVarLong();
+        }
+        if (log.hasFeature(Feature.SELF_CONTAINED_HISTORY)) {
+            log.version4Position = reader.readVarLong();
         }
         return log;
     }

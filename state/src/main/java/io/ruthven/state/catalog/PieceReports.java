@@ -52,7 +52,8 @@ record PieceReports<T>(List<Report<T>> reports, @Nullable T confirmed) {
         return reader.readBoolean()
                 ? new PieceReports<>(List.of(), decoder.apply(reader))
                 : new PieceReports<>(
-                        reader.readList(input -> new Report<>(input.readVarInt(Integer.MAX_VALUE), decoder.apply(input))),
+                        reader.readList(
+                                input -> new Report<>(input.readVarInt(Integer.MAX_VALUE), decoder.apply(input))),
                         null);
     }
 }

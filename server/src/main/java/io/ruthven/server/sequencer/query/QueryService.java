@@ -120,7 +120,8 @@ public final class QueryService {
     private void answerQuery(Query query, Responder responder) {
         AnswerChannel channel = new AnswerChannel(applier.getWatermark(), responder, workers);
         Consumer<byte[]> onAnswer = channel::sendLastFragment;
-        if ((query instanceof Query.Positions || query instanceof Query.Rows) && applier.getState().isSharded()) {
+        if ((query instanceof Query.Positions || query instanceof Query.Rows)
+                && applier.getState().isSharded()) {
             responder.fail(
                     ErrorCode.FAILED_PRECONDITION,
                     "a sharded cluster does not support position reads; download the account's slice of a cut");

@@ -59,7 +59,8 @@ final class DatedChangeReader implements Consumer<HistoryRecord> {
         RecordKind kind = RecordKind.readTag(value);
         if (kind == RecordKind.CHAIN) {
             readChainRecord(record);
-        } else if (kind == RecordKind.COMMAND || (kind == RecordKind.FILL && !OpenHistory.isOtherFill(value, instrumentId))) {
+        } else if (kind == RecordKind.COMMAND
+                || (kind == RecordKind.FILL && !OpenHistory.isOtherFill(value, instrumentId))) {
             readEntry(Objects.requireNonNull(HistoryRecorder.decodeEntry(record)));
         }
     }

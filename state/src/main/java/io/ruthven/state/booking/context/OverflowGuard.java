@@ -240,13 +240,18 @@ public final class OverflowGuard {
         }
         for (Delta delta : deltas.subList(0, chargedCount)) {
             allowances.refundCharge(
-                    delta.accountId(), getMagnitude(delta.quantity()), getMagnitude(delta.cash().high()));
+                    delta.accountId(),
+                    getMagnitude(delta.quantity()),
+                    getMagnitude(delta.cash().high()));
         }
         return chargedCount == deltas.size();
     }
 
     private static boolean tryCharge(Delta delta, SliceAllowances allowances) {
-        return allowances.tryCharge(delta.accountId(), getMagnitude(delta.quantity()), getMagnitude(delta.cash().high()));
+        return allowances.tryCharge(
+                delta.accountId(),
+                getMagnitude(delta.quantity()),
+                getMagnitude(delta.cash().high()));
     }
 
     /** Assumes the worst case, in which all deltas hit one row. */

@@ -15,7 +15,8 @@ public final class RowRemovals {
     /** {@code removal} has the negated amounts of the row. Requires that the changes since the last flush have one instrument and ascending accounts. */
     public void addRow(Delta removal) {
         Int128 cash = removal.cash();
-        digestChanges.addAmounts(removal.accountId(), removal.instrumentId(), removal.quantity(), cash.high(), cash.low());
+        digestChanges.addAmounts(
+                removal.accountId(), removal.instrumentId(), removal.quantity(), cash.high(), cash.low());
         instrumentId = removal.instrumentId();
         accountIds.add(removal.accountId());
     }
