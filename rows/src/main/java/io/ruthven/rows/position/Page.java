@@ -4,13 +4,14 @@ import io.ruthven.protocol.Bytes;
 import io.ruthven.protocol.cut.ChunkWriter;
 import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.cut.RowFormat;
+import io.ruthven.protocol.slice.RowDigest;
 
 /**
  * The layout of one page inside a slab. Rows are kept in the {@link RowFormat} of a cut, so rendering copies them.
  *
  * <pre>
  * keys         256 x u64  ascending; unused slots hold NO_KEY, so a search needs no row count
- * dates        256 x u48  the RowDates of each row
+ * dates        256 x u48  the RowDates of each row: 14 bits of scales, 18 of the first date, 16 of the last
  * offsets      257 x u16  the start of each row's fields in the page; unused slots hold the end of the last row
  * descriptors  256 x u16  the first row always starts an account, so a page does not depend on its predecessor
  * fields                 without gaps
@@ -25,6 +26,10 @@ final class Page {
     /** Leaves 10 bytes per row for fields, which typically take 7. A page of longer rows splits earlier. */
     static final int BYTES = 29 * ROW_CAPACITY;
 
+    /** A cash scale below 64, times 256, plus a quantity scale. */
+    static final int SCALES_BITS = 14;
+
+    private static final int MAX_FIRST_DATE = Integer.MAX_VALUE >> SCALES_BITS;
     private static final int DATES_BYTES = Integer.BYTES + Short.BYTES;
     private static final int DATES_START = ROW_CAPACITY * Long.BYTES;
     private static final int OFFSETS_START = DATES_START + ROW_CAPACITY * DATES_BYTES;
@@ -91,11 +96,19 @@ final class Page {
 
     static long getDates(byte[] slab, int base, int slot) {
         int offset = locateDate(base, slot);
-        return RowDates.pack(Bytes.getInt(slab, offset), Bytes.getUnsignedShort(slab, offset + Integer.BYTES));
+        int word = Bytes.getInt(slab, offset);
+        return RowDates.withScales(
+                RowDates.pack(word >> SCALES_BITS, Bytes.getUnsignedShort(slab, offset + Integer.BYTES)),
+                word & ((1 << SCALES_BITS) - 1));
     }
 
+    /** Keeps the row's scales. */
     static void setDates(byte[] slab, int base, int slot, int firstTradeDate, int lastTradeDate) {
-        Bytes.putInt(slab, locateDate(base, slot), firstTradeDate);
+        putDates(slab, base, slot, firstTradeDate, lastTradeDate, RowDates.getScales(getDates(slab, base, slot)));
+    }
+
+    private static void putDates(byte[] slab, int base, int slot, int firstTradeDate, int lastTradeDate, int scales) {
+        Bytes.putInt(slab, locateDate(base, slot), firstTradeDate << SCALES_BITS | scales);
         Bytes.putShort(slab, locateDate(base, slot) + Integer.BYTES, lastTradeDate);
     }
 
@@ -111,6 +124,17 @@ final class Page {
         return RowFormat.decodeCashLow(slab, getFieldsOffset(slab, base, slot + 1), getDescriptor(slab, base, slot));
     }
 
+    /** Returns the {@link RowDigest#computeRowTerm} of the stored row. */
+    static long computeRowTerm(byte[] slab, int base, int slot) {
+        int end = getFieldsOffset(slab, base, slot + 1);
+        int descriptor = getDescriptor(slab, base, slot);
+        return RowDigest.computeRowTerm(
+                getKey(slab, base, slot),
+                RowFormat.decodeQuantity(slab, end, descriptor),
+                RowFormat.decodeCashHigh(slab, end, descriptor),
+                RowFormat.decodeCashLow(slab, end, descriptor));
+    }
+
     static void decodeRows(byte[] slab, int base, int startSlot, int endSlot, RowBatch output) {
         output.reserve(endSlot - startSlot);
         for (int slot = startSlot; slot < endSlot; slot++) {
@@ -120,6 +144,16 @@ final class Page {
                     getCashHigh(slab, base, slot),
                     getCashLow(slab, base, slot));
         }
+    }
+
+    /** Appends one row to {@code output}, with its key encoded relative to {@code previousKey}. */
+    static void encodeRow(byte[] slab, int base, int slot, long previousKey, ChunkWriter output) {
+        output.encodeRow(
+                previousKey,
+                getKey(slab, base, slot),
+                getQuantity(slab, base, slot),
+                getCashHigh(slab, base, slot),
+                getCashLow(slab, base, slot));
     }
 
     static void copyEncodedRows(byte[] slab, int base, int startSlot, int endSlot, ChunkWriter output) {
@@ -179,8 +213,9 @@ final class Page {
         long dates = getDates(slab, base, slot);
         int first = Math.min(RowDates.getFirst(dates), RowDates.getFirst(addedDates));
         int last = Math.max(RowDates.getLast(dates), RowDates.getLast(addedDates));
-        if (RowDates.pack(first, last) != dates) {
-            setDates(slab, base, slot, first, last);
+        int scales = RowDates.getScales(addedDates);
+        if (RowDates.withScales(RowDates.pack(first, last), scales) != dates) {
+            putDates(slab, base, slot, first, last, scales);
         }
     }
 
@@ -189,7 +224,7 @@ final class Page {
         int movedCount = rowCount - slot;
         moveColumns(slab, base, slot, slot + 1, movedCount);
         Bytes.putLong(slab, base + slot * Long.BYTES, key);
-        setDates(slab, base, slot, Integer.MAX_VALUE, 0);
+        putDates(slab, base, slot, MAX_FIRST_DATE, 0, 0);
         Bytes.putShort(slab, locateDescriptor(base, slot), 0);
         if (movedCount > 0) {
             reencodeKey(slab, base, slot + 1);

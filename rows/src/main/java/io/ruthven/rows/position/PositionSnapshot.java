@@ -3,10 +3,13 @@ package io.ruthven.rows.position;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.cut.ChunkWriter;
 import io.ruthven.protocol.cut.RowBatch;
+import io.ruthven.protocol.slice.RowDigest;
+import io.ruthven.protocol.slice.SliceSummary;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.LongBuffer;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 
 /**
@@ -31,6 +34,18 @@ public final class PositionSnapshot implements AutoCloseable {
         return rowCount;
     }
 
+    /** Returns the summary of these rows and of accounts whose terms add up to {@code accountDigest}, in constant time. */
+    public SliceSummary getSummary(long accountDigest) {
+        return sumSummaries(accountDigest, ShardSnapshot::summary);
+    }
+
+    /** Like {@link #getSummary}, but reads every row. */
+    public SliceSummary recomputeSummary(long accountDigest) {
+        SliceSummary summary = sumSummaries(accountDigest, ShardSnapshot::recomputeSummary);
+        checkOpen();
+        return summary;
+    }
+
     /** Appends {@code count} rows to {@code output}, starting at index {@code firstRow} of the key order. */
     public void copyRows(long firstRow, int count, RowBatch output) {
         output.reserve(count);
@@ -50,7 +65,13 @@ public final class PositionSnapshot implements AutoCloseable {
     /** Appends the same rows as {@link #copyRows}, in the encoding of a cut. */
     public void encodeRows(long firstRow, int count, ByteWriter output) {
         ChunkWriter chunk = new ChunkWriter(output, count);
-        mergeRows(firstRow, count, (cursor, runLength) -> cursor.writeRows(runLength, chunk));
+        if (shards.length == 1) {
+            Objects.checkFromIndexSize(firstRow, count, rowCount);
+            shards[0].writeRows((int) firstRow, count, chunk);
+            checkOpen();
+        } else {
+            mergeRows(firstRow, count, (cursor, runLength) -> cursor.writeRows(runLength, chunk));
+        }
     }
 
     /** Writes the checkpoint form that {@link PositionStore#readFrom} loads. It depends on the rows alone. */
@@ -75,15 +96,30 @@ public final class PositionSnapshot implements AutoCloseable {
             cursors[index] = new ShardCursor(shards[index], firstKey);
         }
         for (int remaining = count; remaining > 0; ) {
-            if (closed) {
-                throw new IllegalStateException("the position snapshot is closed");
-            }
+            checkOpen();
             ShardCursor cursor = findLowestCursor(cursors);
             int runLength = Math.min(remaining, cursor.countRunRows());
             consumer.accept(cursor, runLength);
             cursor.advance(runLength);
             remaining -= runLength;
         }
+    }
+
+    private void checkOpen() {
+        if (closed) {
+            throw new IllegalStateException("the position snapshot is closed");
+        }
+    }
+
+    private SliceSummary sumSummaries(long accountDigest, Function<ShardSnapshot, SliceSummary> summaryFunction) {
+        long rowDigest = 0;
+        long membershipDigest = accountDigest;
+        for (ShardSnapshot shard : shards) {
+            SliceSummary summary = summaryFunction.apply(shard);
+            rowDigest = RowDigest.addTerms(rowDigest, summary.rowDigest());
+            membershipDigest = RowDigest.addTerms(membershipDigest, summary.membershipDigest());
+        }
+        return new SliceSummary(rowCount, rowDigest, membershipDigest);
     }
 
     private static ShardCursor findLowestCursor(ShardCursor[] cursors) {

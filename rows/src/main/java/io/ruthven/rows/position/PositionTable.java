@@ -3,7 +3,10 @@ package io.ruthven.rows.position;
 import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.cut.RowFormat;
 import io.ruthven.protocol.cut.RowKey;
+import io.ruthven.protocol.slice.RowDigest;
+import io.ruthven.protocol.slice.SliceSummary;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +23,13 @@ final class PositionTable {
     /** A removal that leaves fewer rows in a page moves them to a neighbor, so that no page is empty or sparse. */
     private static final int MIN_PAGE_ROW_COUNT = 32;
 
+    @FunctionalInterface
+    private interface RowDecoder<T> {
+        T decodeRow(byte[] slab, int base, int slot);
+    }
+
     private final PagePool pool = new PagePool();
-    private final InstrumentIndex instrumentIndex = new InstrumentIndex();
+    private final @Nullable InstrumentIndex instrumentIndex;
     private final GroupLookup lookup = new GroupLookup(pool);
     private long[] lowerBounds = {0};
     private PageDirectory[] directories = new PageDirectory[1];
@@ -32,7 +40,12 @@ final class PositionTable {
     /** Leaves out the account ID that the first row of each page repeats. */
     private long fieldBytes;
 
-    PositionTable() {
+    private long rowDigest;
+    private long membershipDigest;
+
+    /** {@code instrumentIndex} is empty. A table without one cannot find or remove rows by instrument. */
+    PositionTable(@Nullable InstrumentIndex instrumentIndex) {
+        this.instrumentIndex = instrumentIndex;
         createFirstPage();
     }
 
@@ -43,7 +56,7 @@ final class PositionTable {
                 pool.retirePage(directory.pageIds[index], directory.allocationEpochs[index]);
             }
         }
-        instrumentIndex.clear();
+        getInstrumentIndex().clear();
         int removedCount = rowCount;
         createFirstPage();
         return removedCount;
@@ -55,6 +68,8 @@ final class PositionTable {
         pageCount = 1;
         rowCount = 0;
         fieldBytes = 0;
+        rowDigest = 0;
+        membershipDigest = 0;
         int pageId = pool.allocatePage();
         Page.clear(pool.getSlab(pageId), Page.getBase(pageId));
         directories[0].insertPage(0, 0, pageId, pool.getEpoch(), 0);
@@ -66,6 +81,11 @@ final class PositionTable {
 
     int getPageCount() {
         return pageCount;
+    }
+
+    /** Covers the rows only, and no accounts. */
+    SliceSummary getSummary() {
+        return new SliceSummary(rowCount, rowDigest, membershipDigest);
     }
 
     PagePool getPool() {
@@ -87,11 +107,17 @@ final class PositionTable {
         for (; deferredBits != 0; deferredBits &= deferredBits - 1) {
             int deltaOffset = offset + Long.numberOfTrailingZeros(deferredBits) * DELTA_LENGTH;
             if (addDelta(deltas, deltaOffset)) {
-                instrumentIndex.addRow(
-                        RowKey.getAccountId(deltas[deltaOffset]), RowKey.getInstrumentId(deltas[deltaOffset]));
-                rowCount++;
+                registerRow(deltas[deltaOffset]);
             }
         }
+    }
+
+    private void registerRow(long key) {
+        if (instrumentIndex != null) {
+            instrumentIndex.addRow(RowKey.getAccountId(key), RowKey.getInstrumentId(key));
+        }
+        membershipDigest = RowDigest.addTerms(membershipDigest, RowDigest.computeMembershipTerm(key));
+        rowCount++;
     }
 
     private boolean tryUpdateInPlace(int lookupIndex, long[] deltas, int deltaOffset) {
@@ -145,9 +171,16 @@ final class PositionTable {
 
     private void updateRow(byte[] slab, int base, int slot, long[] deltas, int deltaOffset) {
         int oldLength = Page.getFieldsLength(slab, base);
+        // The digest follows the stored values and not the delta, so that it also reveals a wrong store.
+        subtractRowTerm(slab, base, slot);
         Page.addToRow(slab, base, slot, deltas[deltaOffset + 2], deltas[deltaOffset + 3], deltas[deltaOffset + 4]);
+        rowDigest = RowDigest.addTerms(rowDigest, Page.computeRowTerm(slab, base, slot));
         fieldBytes += Page.getFieldsLength(slab, base) - oldLength;
         Page.extendDates(slab, base, slot, deltas[deltaOffset + 1]);
+    }
+
+    private void subtractRowTerm(byte[] slab, int base, int slot) {
+        rowDigest = RowDigest.subtractTerm(rowDigest, Page.computeRowTerm(slab, base, slot));
     }
 
     /** Removes existing rows of one instrument. {@code accountIds} is sorted. */
@@ -155,11 +188,11 @@ final class PositionTable {
         for (int accountId : accountIds) {
             removeRow(RowKey.pack(accountId, instrumentId));
         }
-        instrumentIndex.removeRows(instrumentId, accountIds);
-        rowCount -= accountIds.length;
+        getInstrumentIndex().removeRows(instrumentId, accountIds);
     }
 
-    private void removeRow(long key) {
+    /** Removes an existing row, but not from the instrument index. */
+    void removeRow(long key) {
         int directoryIndex = findDirectory(key);
         PageDirectory directory = directories[directoryIndex];
         int pageIndex = directory.findPage(key);
@@ -167,11 +200,18 @@ final class PositionTable {
         byte[] slab = pool.getSlab(pageId);
         int base = Page.getBase(pageId);
         int slot = Page.countKeysBelow(slab, base, key);
+        if (!Page.hasKeyAt(slab, base, slot, key)) {
+            throw new IllegalStateException("cannot remove the row of account " + RowKey.getAccountId(key)
+                    + " and instrument " + RowKey.getInstrumentId(key) + ", which does not exist");
+        }
         if (!Page.hasFreeBytes(slab, base)) {
             splitPage(directoryIndex, pageIndex, slot);
             removeRow(key);
             return;
         }
+        subtractRowTerm(slab, base, slot);
+        membershipDigest = RowDigest.subtractTerm(membershipDigest, RowDigest.computeMembershipTerm(key));
+        rowCount--;
         int oldLength = Page.getFieldsLength(slab, base);
         Page.removeRow(slab, base, slot, directory.rowCounts[pageIndex]--);
         fieldBytes += Page.getFieldsLength(slab, base) - oldLength;
@@ -179,6 +219,9 @@ final class PositionTable {
         if (remainingCount < MIN_PAGE_ROW_COUNT && pageCount > 1) {
             long[] remainingRows = readAsDeltas(slab, base, remainingCount);
             fieldBytes -= Page.getFieldsLength(slab, base);
+            for (int remainingSlot = 0; remainingSlot < remainingCount; remainingSlot++) {
+                subtractRowTerm(slab, base, remainingSlot);
+            }
             removePage(directoryIndex, pageIndex);
             for (int offset = 0; offset < remainingRows.length; offset += DELTA_LENGTH) {
                 addDelta(remainingRows, offset);
@@ -224,6 +267,9 @@ final class PositionTable {
         byte[] slab = pool.getSlab(pageId);
         int base = Page.getBase(pageId);
         int slot = Page.countKeysBelow(slab, base, key);
+        if (!Page.hasKeyAt(slab, base, slot, key)) {
+            return;
+        }
         long dates = Page.getDates(slab, base, slot);
         if (RowDates.getFirst(dates) == RowDates.encodeOpening(epochDay)) {
             Page.setDates(slab, base, slot, epochDay, RowDates.getLast(dates));
@@ -245,14 +291,24 @@ final class PositionTable {
 
     @Nullable
     Balance findBalance(long key) {
+        return readRow(key, PositionTable::readBalance);
+    }
+
+    @Nullable
+    Integer findScales(long key) {
+        return readRow(key, (slab, base, slot) -> RowDates.getScales(Page.getDates(slab, base, slot)));
+    }
+
+    private <T> @Nullable T readRow(long key, RowDecoder<T> decoder) {
         PageDirectory directory = directories[findDirectory(key)];
         int pageId = directory.pageIds[directory.findPage(key)];
         byte[] slab = pool.getSlab(pageId);
         int base = Page.getBase(pageId);
         int slot = Page.countKeysBelow(slab, base, key);
-        if (!Page.hasKeyAt(slab, base, slot, key)) {
-            return null;
-        }
+        return Page.hasKeyAt(slab, base, slot, key) ? decoder.decodeRow(slab, base, slot) : null;
+    }
+
+    private static Balance readBalance(byte[] slab, int base, int slot) {
         long dates = Page.getDates(slab, base, slot);
         return new Balance(
                 Page.getQuantity(slab, base, slot),
@@ -288,7 +344,11 @@ final class PositionTable {
 
     /** Returns the accounts that have a row in {@code instrumentId}, in no particular order. */
     int[] findAccounts(int instrumentId) {
-        return instrumentIndex.findAccounts(instrumentId);
+        return getInstrumentIndex().findAccounts(instrumentId);
+    }
+
+    private InstrumentIndex getInstrumentIndex() {
+        return Objects.requireNonNull(instrumentIndex, "the table has no instrument index");
     }
 
     ShardSnapshot takeSnapshot() {
@@ -301,7 +361,7 @@ final class PositionTable {
             directory.exportPages(pageBounds, pageIds, rowOffsets, next);
             next += directory.pageCount;
         }
-        return new ShardSnapshot(pool.getSlabs(), pageBounds, pageIds, rowOffsets, pool.pinPages());
+        return new ShardSnapshot(pool.getSlabs(), pageBounds, pageIds, rowOffsets, getSummary(), pool.pinPages());
     }
 
     private int findDirectory(long key) {

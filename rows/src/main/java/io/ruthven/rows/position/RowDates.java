@@ -2,11 +2,13 @@ package io.ruthven.rows.position;
 
 /**
  * The lowest and the highest trade date of a row's deltas, packed into one word. Dates are epoch days of 16 bits. That
- * of an opening position is offset below all others, so it stays the row's first date whatever is added later.
+ * of an opening position is offset below all others, so it stays the row's first date whatever is added later. The
+ * word's top 16 bits hold the row's scales, which are 0 in a table that does not keep them.
  */
 public final class RowDates {
     private static final int OPENING_OFFSET = -(1 << 17);
     private static final int EPOCH_DAY_MASK = 0xFFFF;
+    private static final int SCALES_SHIFT = 48;
 
     private RowDates() {}
 
@@ -28,11 +30,19 @@ public final class RowDates {
         return (long) getEpochDay(lastTradeDate) << Integer.SIZE | Integer.toUnsignedLong(firstTradeDate);
     }
 
+    static long withScales(long dates, int scales) {
+        return dates | (long) scales << SCALES_SHIFT;
+    }
+
+    static int getScales(long dates) {
+        return (int) (dates >>> SCALES_SHIFT);
+    }
+
     static int getFirst(long dates) {
         return (int) dates;
     }
 
     static int getLast(long dates) {
-        return (int) (dates >>> Integer.SIZE);
+        return getEpochDay((int) (dates >>> Integer.SIZE));
     }
 }

@@ -29,7 +29,7 @@ final class Shard {
     /** An action that must see exactly the first {@code deltaCount} deltas. */
     private record Marker(long deltaCount, Consumer<PositionTable> action) {}
 
-    private final PositionTable table = new PositionTable();
+    private final PositionTable table = new PositionTable(new InstrumentIndex());
     private final Lock consumerLock = new ReentrantLock();
     private final long[] ring;
     private final int capacity;

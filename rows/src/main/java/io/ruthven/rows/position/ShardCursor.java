@@ -3,13 +3,11 @@ package io.ruthven.rows.position;
 import io.ruthven.protocol.cut.ChunkWriter;
 import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.cut.RowKey;
-import io.ruthven.rows.collection.Prefetch;
 import java.nio.LongBuffer;
 
 /** Iterates over a {@link ShardSnapshot} in runs. A run is the adjacent rows of one account in one page. */
 final class ShardCursor {
     private static final long END_ACCOUNT_ID = Long.MAX_VALUE;
-    private static final int PREFETCH_PAGE_COUNT = 2;
 
     private final ShardSnapshot snapshot;
     private int pageIndex;
@@ -53,12 +51,7 @@ final class ShardCursor {
         int startSlot = slot;
         boolean startsAccount = accountId != writtenAccountId;
         if (startsAccount != Page.startsAccount(slab, base, slot)) {
-            output.encodeRow(
-                    startsAccount ? 0 : snapshot.getLastKey(pageIndex - 1),
-                    Page.getKey(slab, base, slot),
-                    Page.getQuantity(slab, base, slot),
-                    Page.getCashHigh(slab, base, slot),
-                    Page.getCashLow(slab, base, slot));
+            Page.encodeRow(slab, base, slot, startsAccount ? 0 : snapshot.getLastKey(pageIndex - 1), output);
             startSlot++;
         }
         Page.copyEncodedRows(slab, base, startSlot, slot + rowCount, output);
@@ -87,11 +80,7 @@ final class ShardCursor {
 
     private void openPage(int index) {
         if (index >= prefetchEnd) {
-            prefetchEnd = Math.min(index + PREFETCH_PAGE_COUNT, snapshot.pageIds().length);
-            for (int next = index; next < prefetchEnd; next++) {
-                Prefetch.keepLoads(Page.touchEncodedRows(
-                        snapshot.getSlab(next), snapshot.getBase(next), snapshot.countPageRows(next)));
-            }
+            prefetchEnd = snapshot.prefetchPages(index);
         }
         pageIndex = index;
         slab = snapshot.getSlab(index);
