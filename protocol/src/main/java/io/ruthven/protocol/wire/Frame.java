@@ -61,7 +61,7 @@ public record Frame(long requestId, Message message) {
         new Type(
                 25,
                 Request.GetPiecePart.class,
-                in -> new Request.GetPiecePart(in.readVarLong(), readCount(in), readCount(in))),
+                in -> new Request.GetPiecePart(Watermark.decode(in), readCount(in), readCount(in))),
         new Type(
                 26,
                 Request.SubscribeToFeed.class,

@@ -157,10 +157,11 @@ public sealed interface Request extends Message {
     }
 
     /** Answered by {@link Response.Data} as soon as the part is rendered. */
-    record GetPiecePart(long position, int pieceIndex, int partIndex) implements Request {
+    record GetPiecePart(Watermark cut, int pieceIndex, int partIndex) implements Request {
         @Override
         public void encodeFields(ByteWriter writer) {
-            writer.writeVarLong(position).writeVarLong(pieceIndex).writeVarLong(partIndex);
+            cut.encode(writer);
+            writer.writeVarLong(pieceIndex).writeVarLong(partIndex);
         }
     }
 

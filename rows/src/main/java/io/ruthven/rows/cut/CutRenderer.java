@@ -1,6 +1,5 @@
 package io.ruthven.rows.cut;
 
-import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.ExchangeRate;
@@ -17,10 +16,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 
 /** Renders cuts in parallel. The bytes depend on the {@link CutSource} alone. Thread-safe. */
@@ -36,13 +33,10 @@ public final class CutRenderer {
     private final SectionEncoder<MarksVersion> marks = SectionEncoder.ofMarks();
     private final SectionEncoder<Collection<ExchangeRate>> exchangeRates =
             SectionEncoder.ofEntries(CutSection.EXCHANGE_RATES, ExchangeRate::encode);
-    /** Each worker reuses one buffer, which stays in its L2 cache. */
-    private final Queue<ByteWriter> idleWriters = new ConcurrentLinkedQueue<>();
 
     private final Executor workers;
     private final int parallelism;
-    private final PartPool pool;
-    private final Runnable afterPart;
+    private final PieceRenderer pieceRenderer;
 
     public CutRenderer(Executor workers, int parallelism, PartPool pool) {
         this(workers, parallelism, pool, () -> {});
@@ -52,8 +46,7 @@ public final class CutRenderer {
     public CutRenderer(Executor workers, int parallelism, PartPool pool, Runnable afterPart) {
         this.workers = workers;
         this.parallelism = parallelism;
-        this.pool = pool;
-        this.afterPart = afterPart;
+        pieceRenderer = new PieceRenderer(workers, parallelism, pool, afterPart);
     }
 
     /**
@@ -64,7 +57,7 @@ public final class CutRenderer {
         return startRender(source, parallelism);
     }
 
-    /** Like {@link #renderCut}, but on one worker until {@link RenderedCut#expediteRender} is called. */
+    /** Like {@link #renderCut}, but on one worker until {@link RenderedPiece#expediteRender} is called. */
     public CompletionStage<RenderedCut> renderCutInBackground(CutSource source) {
         return startRender(source, 1);
     }
@@ -74,11 +67,10 @@ public final class CutRenderer {
         source.positions()
                 .thenAccept(snapshot -> workers.execute(() -> {
                     RenderJob job = new RenderJob();
-                    RenderedCut cut =
-                            planCut(source, snapshot, job, () -> startWorkers(job, parallelism - workerCount));
-                    cut.getManifest().thenRun(snapshot::close);
+                    RenderedCut cut = planCut(
+                            source, snapshot, job, () -> pieceRenderer.startWorkers(job, parallelism - workerCount));
                     result.complete(cut);
-                    runJob(job, workerCount);
+                    pieceRenderer.runJob(job, workerCount);
                 }));
         return result;
     }
@@ -112,36 +104,6 @@ public final class CutRenderer {
         parts.addAll(marks.planParts(version, markCount, job));
         parts.addAll(exchangeRates.planParts(
                 version.exchangeRates(), version.exchangeRates().size(), job));
-        parts.addAll(job.addSection(
-                CutSection.ROWS,
-                rowCount,
-                (firstRow, count, writer) -> encodeChunk(snapshot, firstRow, count, writer)));
-        return new RenderedCut(header, parts, pool, expediter);
-    }
-
-    private CutPart encodeChunk(PositionSnapshot snapshot, int firstRow, int rowCount, ByteWriter writer) {
-        snapshot.encodeRows(firstRow, rowCount, writer);
-        return pool.copyPart(writer.getArray(), 0, writer.getLength());
-    }
-
-    private void startWorkers(RenderJob job, int workerCount) {
-        if (workerCount > 0) {
-            workers.execute(() -> runJob(job, workerCount));
-        }
-    }
-
-    /** Wakes the other workers as a binary tree, because each wake-up costs the waking thread a system call. */
-    private void runJob(RenderJob job, int workerCount) {
-        for (int remaining = Math.min(workerCount, job.getTaskCount()); remaining > 1; remaining -= remaining / 2) {
-            startWorkers(job, remaining / 2);
-        }
-        ByteWriter writer = idleWriters.poll();
-        if (writer == null) {
-            writer = new ByteWriter();
-        }
-        while (job.tryRenderPart(writer)) {
-            afterPart.run();
-        }
-        idleWriters.add(writer);
+        return new RenderedCut(header, pieceRenderer.planRows(job, parts, snapshot, expediter));
     }
 }

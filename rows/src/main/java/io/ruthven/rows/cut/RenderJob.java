@@ -3,12 +3,15 @@ package io.ruthven.rows.cut;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.cut.CutPart;
 import io.ruthven.protocol.cut.CutSection;
+import io.ruthven.rows.section.EntryPart;
+import io.ruthven.rows.section.IdSection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** The parts of one cut that need rendering. Workers claim them in file order, the order in which clients fetch them. */
 final class RenderJob {
@@ -29,16 +32,30 @@ final class RenderJob {
         for (int index = 0; index < section.countParts(entryCount); index++) {
             int firstEntry = (int) section.getFirstEntry(index);
             int partEntryCount = section.countEntries(index, entryCount);
-            CompletableFuture<CutPart> part = new CompletableFuture<>();
-            parts.add(part);
-            tasks.add(writer -> {
+            parts.add(addTask(writer -> {
                 writer.clear();
                 section.writePrefix(writer, partEntryCount);
-                part.complete(encoder.encodePart(firstEntry, partEntryCount, writer));
-            });
+                return encoder.encodePart(firstEntry, partEntryCount, writer);
+            }));
         }
-        taskCount += parts.size();
         return parts;
+    }
+
+    /** Adds one task for each part of {@code section} that no earlier cut has hashed. */
+    List<CompletableFuture<CutPart>> addParts(IdSection section) {
+        List<CompletableFuture<CutPart>> parts = new ArrayList<>();
+        for (EntryPart part : section.getParts()) {
+            CutPart hashed = part.findHashedPart();
+            parts.add(hashed == null ? addTask(writer -> part.hashPart()) : CompletableFuture.completedFuture(hashed));
+        }
+        return parts;
+    }
+
+    private CompletableFuture<CutPart> addTask(Function<ByteWriter, CutPart> task) {
+        CompletableFuture<CutPart> part = new CompletableFuture<>();
+        tasks.add(writer -> part.complete(task.apply(writer)));
+        taskCount++;
+        return part;
     }
 
     int getTaskCount() {

@@ -12,7 +12,8 @@ import java.util.Arrays;
  *
  * @param rowOffsets the number of rows before each page, followed by the total
  */
-record ShardSnapshot(byte[][] slabs, long[] lowerBounds, int[] pageIds, int[] rowOffsets, SliceSummary summary, PagePool.Pin pin) {
+record ShardSnapshot(
+        byte[][] slabs, long[] lowerBounds, int[] pageIds, int[] rowOffsets, SliceSummary summary, PagePool.Pin pin) {
     private static final int PREFETCH_PAGE_COUNT = 2;
 
     int getRowCount() {
@@ -53,7 +54,8 @@ record ShardSnapshot(byte[][] slabs, long[] lowerBounds, int[] pageIds, int[] ro
             int base = getBase(pageIndex);
             int slot = row - rowOffsets[pageIndex];
             int endSlot = Math.min(firstRow + count, rowOffsets[pageIndex + 1]) - rowOffsets[pageIndex];
-            boolean startsAccount = RowKey.getAccountId(Page.getKey(slab, base, slot)) != RowKey.getAccountId(previousKey);
+            boolean startsAccount =
+                    RowKey.getAccountId(Page.getKey(slab, base, slot)) != RowKey.getAccountId(previousKey);
             if (startsAccount != Page.startsAccount(slab, base, slot)) {
                 Page.encodeRow(slab, base, slot++, previousKey, output);
             }

@@ -245,7 +245,7 @@ class PositionStoreTest {
 
     @Test
     void pagesAreRecycledWhileAnOlderSnapshotStaysOpen() {
-        PositionTable table = new PositionTable();
+        PositionTable table = new PositionTable(new InstrumentIndex());
         Runnable updateAllRows = () -> {
             for (int instrumentId = 1; instrumentId <= 5000; instrumentId++) {
                 table.addDeltas(new long[] {RowKey.pack(1, instrumentId), 1, 1, 0, 0}, 0, 1);

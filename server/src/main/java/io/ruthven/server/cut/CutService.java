@@ -134,40 +134,21 @@ public final class CutService {
 
     /** Answers as soon as the part is rendered. The cut is retained only while the part is copied. Any thread. */
     public void getPart(GetCutPart request, Responder responder) {
-        awaitStage(requestStage(request.position(), cached -> cached.rendered), responder, cut -> {
-            if (request.partIndex() >= cut.getPartCount()) {
-                responder.fail(
-                        ErrorCode.NOT_FOUND, "cut " + request.position() + " has no part " + request.partIndex());
-                return;
-            }
-            cut.expediteRender();
-            awaitStage(cut.getPart(request.partIndex()), responder, part -> {
-                if (cut.tryRetain()) {
-                    responder.respond(new Response.Data(part.bytes(), part.offset(), part.length()), cut::release);
-                } else {
-                    getPart(request, responder); // The cut was evicted meanwhile.
-                }
-            });
-        });
+        PieceService.sendPart(
+                () -> requestStage(request.position(), cached -> cached.rendered)
+                        .thenApply(RenderedCut::getParts),
+                request.position(),
+                request.partIndex(),
+                responder);
     }
 
     /** Answers once the cut is confirmed. Fails for a released cut, even if it is still cached. Any thread. */
     public void getManifest(GetCutManifest request, Responder responder) {
-        sequencer.execute(() -> awaitStage(
+        sequencer.execute(() -> PieceService.awaitStage(
                 host.findCut(request.position())
                         .thenCompose(info -> requestStage(info.position(), cached -> cached.confirmedManifest)),
                 responder,
                 manifest -> responder.respond(new Response.Data(manifest.getBytes(), 0, manifest.getBytes().length))));
-    }
-
-    private static <T> void awaitStage(CompletionStage<T> stage, Responder responder, Consumer<T> action) {
-        stage.whenComplete((result, failure) -> {
-            if (failure == null) {
-                action.accept(result);
-            } else {
-                responder.respond(RequestFailedException.fromCause(failure).toFailure());
-            }
-        });
     }
 
     /** A shared lookup may have begun before the position was retained, so a request repeats one that finds no cut. */

@@ -1,0 +1,91 @@
+package io.ruthven.rows.slice;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Attributes;
+import io.ruthven.protocol.cut.AccountEntry;
+import io.ruthven.protocol.cut.RowBatch;
+import io.ruthven.protocol.feed.ChangeSink;
+import io.ruthven.protocol.slice.RowDigest;
+import io.ruthven.protocol.slice.SliceSummary;
+import io.ruthven.rows.position.Balance;
+import io.ruthven.rows.position.RowTable;
+import io.ruthven.rows.section.IdSection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The accounts and rows of one slice. Changes are buffered and applied in batches; every read sees all of them. An empty
+ * slice takes about 16 KB. Not thread-safe.
+ *
+ * <p>A change that contradicts the contents, such as the removal of a missing row, causes an {@link
+ * IllegalStateException} in that call or a later one. The slice must then be discarded.
+ */
+public final class Slice implements ChangeSink {
+    private final RowTable rows = new RowTable();
+    private final AccountTable accounts = new AccountTable();
+
+    @Override
+    public void addDelta(long key, int tradeDate, int scales, long quantity, long cashHigh, long cashLow) {
+        rows.addDelta(key, tradeDate, scales, quantity, cashHigh, cashLow);
+    }
+
+    @Override
+    public void removeRow(long key) {
+        rows.removeRow(key);
+    }
+
+    @Override
+    public void clearOpening(long key, int epochDay) {
+        rows.clearOpening(key, epochDay);
+    }
+
+    @Override
+    public void putAccount(Account account) {
+        accounts.putAccount(account);
+    }
+
+    @Override
+    public void setAttributes(int accountId, Attributes changes) {
+        accounts.setAttributes(accountId, changes);
+    }
+
+    public @Nullable Balance findBalance(long key) {
+        return rows.findBalance(key);
+    }
+
+    /** Returns a row's scales as {@link #addDelta} takes them, or null if the row does not exist. */
+    public @Nullable Integer findScales(long key) {
+        return rows.findScales(key);
+    }
+
+    /** Appends the rows with keys from {@code firstKey} to {@code lastKey} inclusive. */
+    public void copyRows(long firstKey, long lastKey, RowBatch output) {
+        rows.copyRange(firstKey, lastKey, output);
+    }
+
+    public @Nullable AccountEntry findAccount(int accountId) {
+        ByteReader entry = accounts.mergeChanges().findEntry(accountId);
+        return entry == null ? null : AccountEntry.decode(entry);
+    }
+
+    /** Reads no row or account other than those of the buffered changes. */
+    public SliceSummary getSummary() {
+        SliceSummary summary = rows.getSummary();
+        return new SliceSummary(
+                summary.rowCount(),
+                summary.rowDigest(),
+                RowDigest.addTerms(
+                        summary.membershipDigest(), accounts.mergeChanges().getAccountDigest()));
+    }
+
+    /** Returns the approximate memory of the current rows and accounts, without what only snapshots hold. */
+    public long getByteCount() {
+        return rows.getPageBytes() + accounts.getByteCount();
+    }
+
+    /** Copies 16 bytes per page of rows. The receiver must render or close the snapshot. */
+    public SliceSnapshot takeSnapshot() {
+        IdSection currentAccounts = accounts.mergeChanges();
+        return new SliceSnapshot(currentAccounts, rows.takeSnapshot());
+    }
+}
