@@ -1,6 +1,5 @@
 package io.ruthven.server.session;
 
-import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.wire.Frame;
 import io.ruthven.protocol.wire.Response.LeaderNotice;
 import io.ruthven.runtime.Clock;
@@ -14,44 +13,31 @@ import io.ruthven.server.sequencer.admission.SubmissionCodec;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
-/** An event loop with its client connections, and what they share. */
-public final class SessionLoop {
+/** An event loop of a replica with its client connections, and what their submissions share. */
+public final class SessionLoop extends RequestLoop {
     static final long HEARTBEAT_INTERVAL_NS = 20_000_000;
-    /** The limit on the unsent bytes of one loop. */
-    private static final long MAX_UNSENT_BYTES =
-            Math.max(16 << 20, Runtime.getRuntime().maxMemory() / 64);
 
-    final EventLoop loop;
-    final Clock clock;
     final Sequencer sequencer;
     final Outbox toSequencer;
     final SubmissionCodec codec;
-    final OutputBudget outputBudget;
 
     /** What the unanswered submissions of all sessions count against their windows. */
     long submissionCost;
 
-    private final ByteWriter frameWriter = new ByteWriter();
     private final Set<Session> noticeReceivers = new LinkedHashSet<>();
 
     private boolean isHeartbeatScheduled;
     private LeaderNotice notice = new LeaderNotice(0, 0, false);
 
     public SessionLoop(EventLoop loop, Clock clock, Sequencer sequencer) {
-        this.loop = loop;
-        this.clock = clock;
+        super(loop, clock);
         this.sequencer = sequencer;
-        outputBudget = new OutputBudget(MAX_UNSENT_BYTES, clock);
         toSequencer = new Outbox(sequencer.getLoop());
         codec = sequencer.addSessionLoop(loop, toSequencer, this::broadcastNotice);
         loop.execute(() -> loop.addAgent(() -> {
             toSequencer.flush();
             return false;
         }));
-    }
-
-    public EventLoop getEventLoop() {
-        return loop;
     }
 
     /** Starts to serve an authenticated connection of this loop. */
@@ -63,12 +49,6 @@ public final class SessionLoop {
             session.sendResponse(Frame.NOTICE_ID, notice);
         }
         return session;
-    }
-
-    /** The result is valid until the next call. */
-    ByteWriter encodeFrame(Frame frame) {
-        frame.encode(frameWriter);
-        return frameWriter;
     }
 
     LeaderNotice getNotice() {
