@@ -146,6 +146,7 @@ public final class BackupCommand extends BaseCommand {
             previous = new PreviousBackup(previousDirectory);
         }
         ClusterConfig config = clientOptions.loadConfig();
+        Backup.refuseIfSharded(!config.getShards().isEmpty());
         ClientSettings settings = clientOptions.createSettings(config);
         List<Integer> learnerIds = settings.selectReplicaIds(config).stream()
                 .filter(config::isLearner)

@@ -248,6 +248,7 @@ public final class OfflineBackup {
         }
 
         private void applyFinalCommands() {
+            Backup.refuseIfSharded(state.stateMachine().isSharded());
             deletion.accept(state.stateMachine());
             finalPosition = state.stateMachine().getPosition() + 1;
             applyEntry(new LogEntry(

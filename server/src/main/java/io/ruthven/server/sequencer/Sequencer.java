@@ -67,6 +67,8 @@ public final class Sequencer {
     /** Limits the writes that a learner's credential can cause on the voters. */
     private static final long LEARNER_CHECKPOINT_INTERVAL_NS = 10_000_000_000L;
 
+    private static final long SHARDED_CUT_TIMEOUT_MICROS = 60_000_000;
+
     private record Subscriber(Outbox outbox, Consumer<LeaderNotice> onNotice) {}
 
     private final SequencerEnvironment environment;
@@ -140,7 +142,13 @@ public final class Sequencer {
         barriers = new ReadBarriers(raft, applier, clock);
         admission = new Admission(raft, applier, barriers, proposals, this::checkResources);
         internalCommands = new InternalCommandProposer(
-                raft, environment.log(), applier, proposals, settings.sequencer(), platform);
+                raft,
+                environment.log(),
+                applier,
+                proposals,
+                settings.sequencer(),
+                environment.getShardTopology(),
+                platform);
         audit = new ChecksumAudit(raft, applier, environment.loop(), store::confirmCheckpoint);
         Executor queryWorkers = platform.startWorkerPool("query", 2);
         marksRestorer = new MarksRestorer(raft, applier, proposals, store, environment.loop());
@@ -361,7 +369,7 @@ public final class Sequencer {
 
     /** End of day and the release of cuts are never refused: they are how an operator frees resources. */
     private @Nullable Failure checkResources(SubmittedBatch batch) {
-        if (batch.hasCut() && cuts.isSaturated()) {
+        if (batch.hasCut() && (cuts.isSaturated() || hasTooManyShardedCuts())) {
             return new Failure(
                     ErrorCode.OVERLOADED,
                     environment.settings().cuts().maxCutsInProgress() + " cuts are in progress, which is the limit");
@@ -373,6 +381,18 @@ public final class Sequencer {
         }
         Failure refusal = batch.addsData() ? role.findRefusal() : null;
         return refusal != null ? refusal : marksRestorer.findRefusal(batch.commands);
+    }
+
+    /** A cut that shard servers have left unconfirmed for a minute no longer counts, so that it cannot block all later ones. */
+    private boolean hasTooManyShardedCuts() {
+        if (!applier.isLoaded() || !applier.getState().isSharded()) {
+            return false;
+        }
+        long nowMicros = role.advanceTime();
+        return applier.getState().getCuts().getUnconfirmedCuts().stream()
+                        .filter(cut -> Math.abs(nowMicros - cut.timestampMicros()) < SHARDED_CUT_TIMEOUT_MICROS)
+                        .count()
+                >= environment.settings().cuts().maxCutsInProgress();
     }
 
     /** Counts the unconfirmed cuts that need the archive if the past cut at the end of {@code batch} does, and else the others. */

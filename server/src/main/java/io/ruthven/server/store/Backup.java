@@ -2,6 +2,8 @@ package io.ruthven.server.store;
 
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.HardState;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.rows.position.PositionSettings;
 import io.ruthven.rows.position.PositionStore;
 import io.ruthven.state.StateMachine;
@@ -75,9 +77,19 @@ public record Backup(DataDirectory directory, long position, Consumer<String> pr
         listFiles().forEach(this::verifyFile);
     }
 
-    /** Loads the checkpoint. */
+    /** Loads the checkpoint. Refuses that of a sharded cluster, so no such backup gets a manifest. */
     public BackupSummary readSummary() {
-        return BackupSummary.readSummary(directory, readHeader(), readState());
+        StateMachine state = readState();
+        refuseIfSharded(state.isSharded());
+        return BackupSummary.readSummary(directory, readHeader(), state);
+    }
+
+    /** A backup would lack the slices, and a restore could not assign them to its own shard servers. */
+    public static void refuseIfSharded(boolean isSharded) {
+        if (isSharded) {
+            throw new RequestFailedException(
+                    ErrorCode.FAILED_PRECONDITION, "a sharded cluster does not support backup");
+        }
     }
 
     private StateMachine readState() {

@@ -1,9 +1,11 @@
 package io.ruthven.server.sequencer.admission;
 
+import io.ruthven.client.config.ShardTopology;
 import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandType;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Resend;
 import io.ruthven.runtime.Clock;
@@ -16,8 +18,9 @@ import io.ruthven.storage.log.SegmentedLog;
 import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
-/** Proposes the commands that no client sends: the genesis, a new version, a checkpoint whenever one is due, and resends. */
+/** Proposes the commands that no client sends: the genesis with the first slice map, a new version, a checkpoint whenever one is due, and resends. */
 public final class InternalCommandProposer {
     /** Limits the commands for a source whose duplicates alternate between dates. */
     private static final long RESEND_INTERVAL_NS = 100_000_000;
@@ -27,6 +30,7 @@ public final class InternalCommandProposer {
     private final Applier applier;
     private final Proposals proposals;
     private final CheckpointSchedule schedule;
+    private final ShardTopology topology;
     private final Clock clock;
     private final RandomGenerator random;
 
@@ -41,7 +45,9 @@ public final class InternalCommandProposer {
             Applier applier,
             Proposals proposals,
             SequencerSettings settings,
+            ShardTopology topology,
             Platform platform) {
+        this.topology = topology;
         this.raft = raft;
         this.log = log;
         this.applier = applier;
@@ -93,7 +99,10 @@ public final class InternalCommandProposer {
         }
     }
 
-    /** A checkpoint follows an upgrade in the same entry, so no history segment has commands of two versions. */
+    /**
+     * A checkpoint follows an upgrade in the same entry, so no history segment has commands of two versions. A sharded
+     * cluster starts in one entry too, once every voter supports that, so no client command precedes its slice map.
+     */
     private void proposeGenesis(int commonVersion) {
         StateMachine state = applier.getState();
         int version = Math.max(commonVersion, state.getVersion());
@@ -101,8 +110,11 @@ public final class InternalCommandProposer {
         if (state.getClusterId() != null && version > state.getVersion()) {
             proposedTerm = raft.getTerm();
             proposedIndex = proposals.proposeUpgrade(EntryPayload.encodeInternal(genesis, new Checkpoint()));
-        } else {
+        } else if (state.getClusterId() != null || topology.shards().isEmpty()) {
             proposeCommands(genesis);
+        } else if (Feature.SHARD_SERVERS.isActiveIn(version)) {
+            proposeCommands(Stream.concat(Stream.of(genesis), InitialPlacement.createCommands(topology).stream())
+                    .toArray(Command[]::new));
         }
     }
 

@@ -1,7 +1,9 @@
 package io.ruthven.server.sequencer.context;
 
 import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.client.config.ShardTopology;
 import io.ruthven.client.transport.Dialer;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
 import io.ruthven.server.learner.LearnerEnvironment;
@@ -27,6 +29,16 @@ public record SequencerEnvironment(
         ReplicaListener listener) {
     public List<Integer> voterIds() {
         return config.getReplicaIds();
+    }
+
+    /** Throws if this replica could never start the configured cluster. */
+    public ShardTopology getShardTopology() {
+        int maxVersion = settings.maxStateMachineVersion();
+        if (!config.getShards().isEmpty() && !Feature.SHARD_SERVERS.isActiveIn(maxVersion)) {
+            throw new IllegalArgumentException("the cluster has shard servers, which server.max_state_machine_version "
+                    + maxVersion + " does not support");
+        }
+        return new ShardTopology(config.getShards(), config.getSliceCount());
     }
 
     public LearnerEnvironment toLearnerEnvironment() {
