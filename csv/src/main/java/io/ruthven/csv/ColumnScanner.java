@@ -2,7 +2,6 @@ package io.ruthven.csv;
 
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -10,26 +9,24 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /** Answers questions about whole columns with a separate pass over the file. All segments share one. Thread-safe. */
 final class ColumnScanner {
-    private static final int MAX_COUNTED_WORDS = 3;
 
     private record Question(int columnIndex, Predicate<String> predicate) {}
 
     private final SourceFile file;
     private final Header header;
+    private final RowFilter filter;
     private final Map<Question, Double> shares = new ConcurrentHashMap<>();
-    private final Map<Question, Boolean> matches = new ConcurrentHashMap<>();
     private final Map<Integer, Boolean> trailingSeparatorsByFieldCount = new ConcurrentHashMap<>();
     private final Map<List<Integer>, Boolean> equalityByColumnPair = new ConcurrentHashMap<>();
-    private final Map<Integer, Integer> wordCountsByColumn = new ConcurrentHashMap<>();
-    private final Map<Function<List<String>, ?>, Set<Object>> keysByFunction = new ConcurrentHashMap<>();
+    private final Map<Predicate<List<String>>, Boolean> matchesByPredicate = new ConcurrentHashMap<>();
     private volatile long truncatedLineNumber = -1;
-    private volatile @Nullable Boolean hasOneShortRow;
+    private final Map<Integer, Boolean> singleShortRowsByFieldCount = new ConcurrentHashMap<>();
 
-    ColumnScanner(SourceFile file, Header header) {
+    ColumnScanner(SourceFile file, Header header, RowFilter filter) {
+        this.filter = filter;
         this.file = file;
         this.header = header;
     }
@@ -38,7 +35,7 @@ final class ColumnScanner {
     <T> Optional<T> inferFormat(int[] columnIndexes, Function<String, Optional<T>> findImpliedFormat) {
         Set<T> formats = new HashSet<>();
         try (RowReader scan = openRows()) {
-            while (formats.size() < 2 && scan.nextRow()) {
+            while (formats.size() < 2 && nextRow(scan)) {
                 for (int index : columnIndexes) {
                     findImpliedFormat.apply(scan.getRow().getString(index)).ifPresent(formats::add);
                 }
@@ -52,7 +49,7 @@ final class ColumnScanner {
             long valueCount = 0;
             long matchCount = 0;
             try (RowReader scan = openRows()) {
-                while (scan.nextRow()) {
+                while (nextRow(scan)) {
                     String value = scan.getRow().getString(columnIndex);
                     if (!value.isEmpty()) {
                         valueCount++;
@@ -64,55 +61,23 @@ final class ColumnScanner {
         });
     }
 
-    boolean hasValue(int columnIndex, Predicate<String> predicate) {
-        return matches.computeIfAbsent(new Question(columnIndex, predicate), question -> {
-            try (RowReader scan = openRows()) {
-                while (scan.nextRow()) {
-                    String value = scan.getRow().getString(columnIndex);
-                    if (!value.isEmpty()
-                            && predicate.test(value)
-                            && !RowStructure.startsWithTotalLabel(scan.getRow())) {
-                        return true;
+    boolean hasRow(List<CsvField> fields, Predicate<List<String>> predicate) {
+        Boolean known = matchesByPredicate.get(predicate);
+        return known != null
+                ? known
+                : matchesByPredicate.computeIfAbsent(predicate, unused -> {
+                    try (RowReader scan = openRows()) {
+                        while (nextRow(scan)) {
+                            if (!RowStructure.startsWithTotalLabel(scan.getRow())
+                                    && predicate.test(fields.stream()
+                                            .map(field -> field.getTranslatedText(scan.getRow()))
+                                            .toList())) {
+                                return true;
+                            }
+                        }
                     }
-                }
-            }
-            return false;
-        });
-    }
-
-    Set<Object> collectKeys(List<CsvField> fields, Function<List<String>, Optional<Object>> keyFunction) {
-        return keysByFunction.computeIfAbsent(keyFunction, unused -> {
-            Set<Object> keys = new HashSet<>();
-            try (RowReader scan = openRows()) {
-                while (scan.nextRow()) {
-                    if (!RowStructure.startsWithTotalLabel(scan.getRow())) {
-                        keyFunction
-                                .apply(fields.stream()
-                                        .map(field -> field.getRawText(scan.getRow()))
-                                        .toList())
-                                .ifPresent(keys::add);
-                    }
-                }
-            }
-            return keys;
-        });
-    }
-
-    int countDistinctWords(int columnIndex) {
-        return wordCountsByColumn.computeIfAbsent(columnIndex, key -> {
-            Set<String> words = new HashSet<>();
-            try (RowReader scan = openRows()) {
-                while (words.size() < MAX_COUNTED_WORDS && scan.nextRow()) {
-                    String value = scan.getRow().getString(columnIndex);
-                    if (!value.isEmpty() && value.codePoints().allMatch(Character::isLetter)) {
-                        words.add(value.toLowerCase(Locale.ROOT));
-                    } else if (!RowStructure.startsWithTotalLabel(scan.getRow())) {
-                        return 0;
-                    }
-                }
-            }
-            return words.size();
-        });
+                    return false;
+                });
     }
 
     /** Returns whether every row has at least {@code fieldCount} fields, and one of them has no split number. */
@@ -120,7 +85,7 @@ final class ColumnScanner {
         return trailingSeparatorsByFieldCount.computeIfAbsent(fieldCount, key -> {
             boolean hasUnambiguousRow = false;
             try (RowReader scan = openRows()) {
-                while (scan.nextRow()) {
+                while (nextRow(scan)) {
                     if (scan.getRow().getWrittenWidth() < fieldCount) {
                         return false;
                     }
@@ -139,28 +104,29 @@ final class ColumnScanner {
         return truncatedLineNumber;
     }
 
-    /** Returns whether exactly one row has fewer fields than the header, apart from totals. */
-    boolean hasOneShortRow() {
-        if (hasOneShortRow == null) {
+    /** Returns whether exactly one row has fewer than {@code fieldCount} fields, apart from totals. */
+    boolean hasOneShortRow(int fieldCount) {
+        return singleShortRowsByFieldCount.computeIfAbsent(fieldCount, key -> {
             int shortRowCount = 0;
+            boolean hasFullRow = fieldCount == header.names().size();
             try (RowReader scan = openRows()) {
-                while (shortRowCount < 2 && scan.nextRow()) {
-                    RowBuffer row = scan.getRow();
-                    if (row.getWrittenWidth() < header.names().size() && !RowStructure.startsWithTotalLabel(row)) {
+                while (shortRowCount < 2 && nextRow(scan)) {
+                    if (scan.getRow().getWrittenWidth() >= fieldCount) {
+                        hasFullRow = true;
+                    } else if (!RowStructure.startsWithTotalLabel(scan.getRow())) {
                         shortRowCount++;
                     }
                 }
             }
-            hasOneShortRow = shortRowCount == 1;
-        }
-        return hasOneShortRow;
+            return shortRowCount == 1 && hasFullRow;
+        });
     }
 
     /** Returns whether two columns have the same value in every row, as {@code normalizer} spells it. */
     boolean hasEqualValues(int firstIndex, int secondIndex, UnaryOperator<String> normalizer) {
         return equalityByColumnPair.computeIfAbsent(List.of(firstIndex, secondIndex), key -> {
             try (RowReader scan = openRows()) {
-                while (scan.nextRow()) {
+                while (nextRow(scan)) {
                     RowBuffer row = scan.getRow();
                     if (!normalizer
                             .apply(row.getString(firstIndex))
@@ -188,5 +154,14 @@ final class ColumnScanner {
 
     private RowReader openRows() {
         return header.openDataRows(file, FileSegment.WHOLE_FILE);
+    }
+
+    private boolean nextRow(RowReader scan) {
+        while (scan.nextRow()) {
+            if (!filter.isSkipped(scan.getRow()) && filter.isSelected(scan.getRow())) {
+                return true;
+            }
+        }
+        return false;
     }
 }

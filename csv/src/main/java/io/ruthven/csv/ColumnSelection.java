@@ -1,12 +1,16 @@
 package io.ruthven.csv;
 
+import io.ruthven.csv.MappingRule.Kind;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,11 +23,22 @@ final class ColumnSelection {
      * @param name the column's name that was matched, which decides whether it holds IDs or names
      * @param constant the value of every row, if {@code index} is absent and the user stated one
      */
-    record Source(int index, String name, @Nullable String constant, List<Integer> synonymIndexes) {
+    record Source(
+            int index,
+            String name,
+            @Nullable String constant,
+            List<Integer> synonymIndexes,
+            Map<String, String> translations) {
         Source(int index, String name) {
-            this(index, name, null, List.of());
+            this(index, name, null, List.of(), Map.of());
         }
     }
+
+    /** A data frame writes its row numbers first, without a header. */
+    private static final Set<String> ROW_NUMBER_HEADERS = Set.of("", "Unnamed: 0");
+
+    private static final Predicate<String> IS_ROW_NUMBER =
+            Pattern.compile("\\d+").asMatchPredicate();
 
     /** Three digits after the separator may be thousands, so their zeros are significant. */
     private static final Pattern TRAILING_ZEROS = Pattern.compile("(?![.,]\\d{3}$)(?:[.,]0+|([.,]\\d{0,30}[1-9])0+)$");
@@ -31,7 +46,10 @@ final class ColumnSelection {
     private final SourceFile file;
     private final ColumnScanner scanner;
     private final Header header;
-    private final ColumnOverrides overrides;
+    private final ColumnMapping mapping;
+    /** The columns under a further name of one that is read. */
+    private final BitSet synonymIndexes = new BitSet();
+
     private final BitSet readIndexes = new BitSet();
     private final BitSet numericIndexes = new BitSet();
     private final BitSet genericIndexes = new BitSet();
@@ -41,25 +59,29 @@ final class ColumnSelection {
         this.scanner = scanner;
         this.file = file;
         this.header = header;
-        this.overrides = header.overrides();
+        this.mapping = header.mapping();
     }
 
     Source selectColumn(CsvColumn column) {
-        Source source = overrides
-                .findHeader(column)
-                .map(entry -> findMappedSource(column, entry.getKey()))
+        Source source = mapping.findHeader(column)
+                .map(rule -> findMappedSource(column, rule))
                 .orElseGet(() -> findSource(column));
-        Map.Entry<String, String> constant = overrides.findValue(column).orElse(null);
+        MappingRule constant = mapping.findConstant(column).orElse(null);
         if (constant != null) {
             if (source.index() != Header.ABSENT) {
-                throw createError("--value " + constant + " conflicts with the column " + quoteName(source.index())
+                throw createError(constant.formatOption() + " conflicts with the column " + quoteName(source.index())
                         + "; to replace that column, add --ignore-column " + quoteName(source.index()));
             }
-            usedOverrides.add(constant.getKey());
-            return new Source(Header.ABSENT, constant.getKey(), constant.getValue(), List.of());
+            usedOverrides.add(constant.meaning());
+            return new Source(Header.ABSENT, constant.meaning(), constant.value(), List.of(), Map.of());
         }
         if (source.index() != Header.ABSENT) {
             selectIndex(source.index(), column.type());
+            Set<String> names =
+                    column.names().stream().map(CsvColumn::normalizeName).collect(Collectors.toSet());
+            IntStream.range(0, header.names().size())
+                    .filter(index -> names.contains(header.normalizedNames().get(index)))
+                    .forEach(synonymIndexes::set);
         }
         return source;
     }
@@ -75,32 +97,50 @@ final class ColumnSelection {
         return numericIndexes.stream().toArray();
     }
 
-    /** Returns the columns that are not read, except those that the user has asked to ignore. */
-    IntStream getIgnoredIndexes() {
+    /** Returns the columns that are neither read nor named by a rule that says what their values mean. */
+    int[] getUndeclaredIndexes() {
         return IntStream.range(0, header.names().size())
-                .filter(index -> !readIndexes.get(index)
-                        && !overrides.isIgnored(header.names().get(index)));
+                .filter(index -> !readIndexes.get(index) && !synonymIndexes.get(index))
+                .filter(index -> Stream.of(Kind.IGNORE, Kind.ALLOW, Kind.SELECT)
+                        .noneMatch(kind -> mapping.hasRule(kind, header.names().get(index))))
+                .filter(index -> index > 0
+                        || !ROW_NUMBER_HEADERS.contains(header.names().get(0))
+                        || scanner.computeShare(0, IS_ROW_NUMBER) < 1)
+                .toArray();
     }
 
-    /** Returns the names in {@code --column} and {@code --value} that belong to no selected column. */
+    /** Makes the synonym at {@code index} an ordinary unread column. */
+    void removeSynonym(int index) {
+        synonymIndexes.clear(index);
+    }
+
+    /** Describes each rule that names a column which the reader does not ask for, or a header which the file lacks. */
     List<String> listUnusedOverrides() {
-        return Stream.concat(overrides.headers().keySet().stream(), overrides.values().keySet().stream())
-                .filter(name -> !usedOverrides.contains(name))
-                .toList();
+        List<String> problems = new ArrayList<>();
+        for (MappingRule rule : mapping.rules()) {
+            if (rule.suppliesColumn(List.of(rule.getColumnName())) && !usedOverrides.contains(rule.getColumnName())) {
+                problems.add("this command reads no column for " + rule.formatOption());
+            } else if ((rule.kind() == Kind.SKIP || rule.kind() == Kind.SELECT)
+                    && header.names().stream().noneMatch(rule::matchesHeader)) {
+                problems.add("the header lacks " + CsvField.quoteValue(rule.header())
+                        + ", by which rows are to be selected");
+            }
+        }
+        return problems.stream().distinct().toList();
     }
 
     CsvException createError(String problem) {
         return new CsvException(file + ", line " + header.lineNumber() + ": " + problem);
     }
 
-    private Source findMappedSource(CsvColumn column, String name) {
+    private Source findMappedSource(CsvColumn column, MappingRule rule) {
         int index = header.findIndex(column);
         if (index == Header.ABSENT) {
             throw header.createMissingColumnsError(file, List.of(column));
         }
         checkUnique(index, header.names(), column.type());
-        usedOverrides.add(name);
-        return new Source(index, name);
+        usedOverrides.add(rule.getColumnName());
+        return new Source(index, rule.getColumnName(), null, List.of(), mapping.getTranslations(column));
     }
 
     private Source findSource(CsvColumn column) {
@@ -122,7 +162,8 @@ final class ColumnSelection {
                 indexes[0],
                 header.names().get(indexes[0]),
                 null,
-                IntStream.of(indexes).skip(1).boxed().toList());
+                IntStream.of(indexes).skip(1).boxed().toList(),
+                Map.of());
     }
 
     private String readFirstValue(int index) {

@@ -4,16 +4,12 @@ import java.math.BigDecimal;
 import java.text.Normalizer;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.format.DateTimeParseException;
-import java.time.format.ResolverStyle;
-import java.util.List;
+import java.time.ZoneId;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
@@ -23,15 +19,6 @@ import org.jspecify.annotations.Nullable;
 public final class CsvField implements InputField {
     private static final int MAX_QUOTED_LENGTH = 80;
     private static final int MAX_FAST_INT_DIGITS = 9;
-
-    /** Also accepts the offsets +0100 and +01, which strftime and PostgreSQL write. */
-    private static final DateTimeFormatter TIME_FORMAT = new DateTimeFormatterBuilder()
-            .parseCaseInsensitive()
-            .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
-            .parseLenient()
-            .appendOffset("+HH", "Z")
-            .toFormatter(Locale.ROOT)
-            .withResolverStyle(ResolverStyle.STRICT);
 
     private static final Pattern SCIENTIFIC_NOTATION = Pattern.compile("\\d([.,]\\d+[Ee]\\+?|[Ee]\\+)\\d{1,3}");
     private static final Predicate<String> IS_FLOAT_INTEGER =
@@ -58,7 +45,6 @@ public final class CsvField implements InputField {
     private final NumberParser numberParser;
     private Predicate<String> currencySignCheck;
     private @Nullable DateParser dateParser;
-    private @Nullable WordCache words;
     private @Nullable ToIntFunction<InputField> lastResolver;
     private long resolvedLineNumber;
     private int resolvedId;
@@ -124,11 +110,6 @@ public final class CsvField implements InputField {
         return row.getLength(index) == 0;
     }
 
-    /** Returns the first letters of the value in lower case, up to its first digit: "Sold 5 ACME" gives "sold". */
-    public String getKeyword() {
-        return isEmpty() ? "" : getWord().keyword;
-    }
-
     @Override
     public int resolveId(ToIntFunction<InputField> resolver) {
         if (resolvedLineNumber != getLineNumber() || !resolver.equals(lastResolver)) {
@@ -141,13 +122,26 @@ public final class CsvField implements InputField {
 
     @Override
     public boolean hasText(String text) {
-        return (isWord() && getWord().text.equals(text)) || InputField.super.hasText(text);
+        return !isEmpty() && row.hasText(index, text);
     }
 
     @Override
     public <T> T getChoice(Map<String, T> choices) {
-        T choice = isWord() ? choices.get(getWord().lowerCaseText) : null;
-        return choice != null ? choice : InputField.super.getChoice(choices);
+        requireValue();
+        String word = getTranslatedText();
+        T choice = choices.get(word.toLowerCase(Locale.ROOT));
+        // The sign of -1 is no punctuation.
+        if (choice == null && !word.isEmpty() && !NumberParser.isNumber(word)) {
+            choice = choices.get(CsvColumn.normalizeName(word));
+        }
+        if (choice == null) {
+            throw createError((source.translations().containsKey(getRawText().toLowerCase(Locale.ROOT))
+                            ? "the mapping gives this word the meaning " + quoteValue(word) + "; "
+                            : "")
+                    + "expected one of: " + String.join(", ", new TreeSet<>(choices.keySet()))
+                    + input.getMappingRemedy());
+        }
+        return choice;
     }
 
     /** Returns the fraction of the whole column's non-empty values that match. It scans once per {@code predicate} instance. */
@@ -155,25 +149,21 @@ public final class CsvField implements InputField {
         return input.getScanner().computeShare(source.index(), predicate);
     }
 
-    /** Returns the number of distinct values in the whole column if each row has a single word, up to three; else 0. */
-    public int countDistinctWords() {
-        return input.getScanner().countDistinctWords(source.index());
-    }
-
-    /** Returns whether a non-empty value of the whole column matches, apart from totals. It scans once per {@code predicate} instance, up to the first match. */
-    public boolean hasColumnValue(Predicate<String> predicate) {
-        return source.constant() != null
-                ? predicate.test(row.getString(index))
-                : input.getScanner().hasValue(source.index(), predicate);
-    }
-
     /** Returns the unchecked text, which may be empty. */
     public String getRawText() {
-        return getRawText(row);
+        return row.getString(index);
     }
 
-    String getRawText(RowBuffer fileRow) {
-        return isPresent() ? (source.constant() == null ? fileRow : row).getString(index) : "";
+    /** Returns the meaning that the mapping gives the value, or else {@link #getRawText}. */
+    public String getTranslatedText() {
+        return getTranslatedText(row);
+    }
+
+    String getTranslatedText(RowBuffer fileRow) {
+        String text = (source.constant() == null ? fileRow : row).getString(index);
+        return source.translations().isEmpty()
+                ? text
+                : source.translations().getOrDefault(text.toLowerCase(Locale.ROOT), text);
     }
 
     @Override
@@ -305,52 +295,54 @@ public final class CsvField implements InputField {
         return parseDigits() < 0 && isNumber() && !getText().chars().allMatch(Character::isDigit);
     }
 
-    /** Returns the value's words in lower case. Letters after a digit count only in a value with spaces, which is no ID. */
-    public List<String> getWords() {
-        if (isEmpty()) {
-            return List.of();
-        }
-        WordCache.Word prefix = getWord();
-        char[] characters = row.getCharacters();
-        for (int i = row.getOffset(index), end = i + row.getLength(index); i < end; i++) {
-            if (characters[i] == ' ' && !isWord()) {
-                return WordCache.splitWords(row.getString(index));
-            }
-        }
-        return prefix.words;
-    }
-
+    /** The date of a time of day depends on a zone, which the user must state. */
     @Override
     public LocalDate getDate() {
         requireValue();
-        return parseDate(row.getCharacters(), row.getOffset(index), row.getLength(index));
-    }
-
-    /** Returns the date in the first {@code length} characters of {@link #getText}. */
-    public LocalDate getDatePrefix(int length) {
-        return parseDate(getText().toCharArray(), 0, length);
-    }
-
-    private LocalDate parseDate(char[] characters, int offset, int length) {
-        if (dateParser == null) {
-            dateParser = input.createDateParser(source.index());
+        ZoneId dateZone = input.getDateZone();
+        Timestamp timestamp = dateZone == null ? null : findTimestamp().orElse(null);
+        if (dateZone != null && timestamp != null) {
+            return LocalDate.ofInstant(toInstant(timestamp), dateZone);
         }
         try {
-            return dateParser.parseDate(characters, offset, length);
+            return getDateParser().parseDate(row.getCharacters(), row.getOffset(index), row.getLength(index));
+        } catch (IllegalArgumentException e) {
+            throw findTimestamp().isEmpty()
+                    ? createError(e)
+                    : createError(
+                            "the date of a time depends on the market's zone; pass --time-zone, such as"
+                                    + " America/New_York, and also --date-zone if the times are written in another zone than the market's");
+        }
+    }
+
+    /** Returns the value if it has a time of day. */
+    public Optional<Timestamp> findTimestamp() {
+        try {
+            return Timestamp.parseText(
+                    getText(), date -> getDateParser().parseDate(date.toCharArray(), 0, date.length()));
         } catch (IllegalArgumentException e) {
             throw createError(e);
         }
     }
 
-    /** Returns an ISO 8601 time. It must have a UTC offset, because a local time is ambiguous. */
+    private DateParser getDateParser() {
+        if (dateParser == null) {
+            dateParser = input.createDateParser(source.index());
+        }
+        return dateParser;
+    }
+
     @Override
     public Instant getInstant() {
-        try {
-            return OffsetDateTime.parse(getText().replace(' ', 'T'), TIME_FORMAT)
-                    .toInstant();
-        } catch (DateTimeParseException e) {
-            throw createError("expected a time with a UTC offset, such as 2024-01-31T14:30:00.25Z");
-        }
+        return toInstant(findTimestamp()
+                .orElseThrow(() -> createError("expected a time with a UTC offset, such as 2024-01-31T14:30:00.25Z")));
+    }
+
+    private Instant toInstant(Timestamp timestamp) {
+        return timestamp
+                .findInstant(input.getTimeZone())
+                .orElseThrow(
+                        () -> createError("expected a time with a UTC offset, or --time-zone for times without one"));
     }
 
     /** Creates an error that names the file, the line, this field and its value. */
@@ -406,18 +398,6 @@ public final class CsvField implements InputField {
                 : input.getColumnNames().get(source.index());
     }
 
-    private boolean isWord() {
-        return !isEmpty() && getWord().text.length() == row.getLength(index);
-    }
-
-    /** Requires a value that is not empty. */
-    private WordCache.Word getWord() {
-        if (words == null) {
-            words = new WordCache(row, index);
-        }
-        return words.getWord();
-    }
-
     private BigDecimal parseFormattedNumber(String text) {
         String sign = CurrencySign.findSign(text).orElse(null);
         if (sign != null && !currencySignCheck.test(sign)) {
@@ -438,7 +418,10 @@ public final class CsvField implements InputField {
     private void requireValue() {
         if (isEmpty()) {
             throw createError(
-                    isPresent() ? "a value is required" : "this row needs the column, which the header lacks");
+                    isPresent()
+                            ? "a value is required; to skip the rows without one, pass --skip-rows "
+                                    + quoteValue(getHeader() + "=")
+                            : "this row needs the column, which the header lacks");
         }
     }
 }

@@ -1,22 +1,23 @@
 package io.ruthven.csv;
 
 import io.ruthven.csv.CsvOptions.DateOrder;
+import io.ruthven.csv.MappingRule.Kind;
 import java.nio.file.Path;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CsvInput implements AutoCloseable {
     private static final int MAX_LISTED_COLUMNS = 100;
+    /** Bounds the time until a refusal of a large file. */
+    private static final long MAX_SAMPLE_ROW_COUNT = 100_000;
 
     private final SourceFile file;
     private final boolean ownsFile;
@@ -50,21 +53,34 @@ public final class CsvInput implements AutoCloseable {
     private final RowReader rows;
     private final Map<String, CsvField> requestedFields = new HashMap<>();
     private final List<Runnable> rowChecks = new ArrayList<>();
-    private final List<Consumer<CsvField>> ignoredFieldChecks = new ArrayList<>();
-    private List<CsvField> ignoredFields = List.of();
+    private final RowFilter filter;
+    private final @Nullable ZoneId timeZone;
+    private final @Nullable ZoneId dateZone;
+    private final boolean isInspection;
+    private final List<CsvColumn> missingColumns = new ArrayList<>();
+    private int[] refusedIndexes = {};
+    /** Null if unread columns are accepted. */
+    private @Nullable String draftCommand;
+
     private Predicate<String> currencySignCheck = sign -> false;
     /** Null until the first row, when the reader has selected all of its columns. */
-    private @Nullable RowStructure structure;
+    private @Nullable DataRows dataRows;
 
-    private CsvInput(SourceFile file, CsvOptions options, List<CsvColumn> columns) {
+    private CsvInput(SourceFile file, CsvOptions options, List<CsvColumn> columns, boolean isInspection) {
+        this.isInspection = isInspection;
         this.file = file;
         this.ownsFile = true;
         this.isFirstSegment = true;
         this.options = options;
         this.columns = new ArrayList<>(columns);
-        header = Header.findHeader(file, columns, options.overrides());
-        TitleRows.checkTitles(file, header, columns);
-        scanner = new ColumnScanner(file, header);
+        header = Header.findHeader(file, columns, options.mapping(), !isInspection);
+        timeZone = options.mapping().findSetting(Kind.TIME_ZONE).map(ZoneId::of).orElse(null);
+        dateZone = options.mapping().findSetting(Kind.DATE_ZONE).map(ZoneId::of).orElse(timeZone);
+        filter = new RowFilter(header);
+        if (!isInspection) {
+            TitleRows.checkTitles(file, header, columns);
+        }
+        scanner = new ColumnScanner(file, header, filter);
         selection = new ColumnSelection(file, header, scanner);
         dateOrders = new ConcurrentHashMap<>();
         rows = header.openDataRows(file, FileSegment.WHOLE_FILE);
@@ -81,6 +97,10 @@ public final class CsvInput implements AutoCloseable {
         options = parent.options;
         columns = new ArrayList<>(parent.columns);
         header = parent.header;
+        isInspection = parent.isInspection;
+        timeZone = parent.timeZone;
+        dateZone = parent.dateZone;
+        filter = parent.filter;
         selection = new ColumnSelection(file, header, parent.scanner);
         scanner = parent.scanner;
         dateOrders = parent.dateOrders;
@@ -90,17 +110,28 @@ public final class CsvInput implements AutoCloseable {
 
     /** Opens {@code path} and finds the header, which must have each of the required {@code columns}. */
     public static CsvInput open(Path path, CsvOptions options, List<CsvColumn> columns) {
-        return openFile(new SourceFile(path), options, columns);
+        return openFile(new SourceFile(path), options, columns, false);
+    }
+
+    /** Like {@link #open}, but only records the required columns that the header lacks. */
+    public static CsvInput openForInspection(Path path, CsvOptions options, List<CsvColumn> columns) {
+        CsvInput input = openFile(new SourceFile(path), options, columns, true);
+        columns.stream()
+                .filter(column -> input.header.findIndex(column) == Header.ABSENT
+                        && options.mapping().findConstant(column).isEmpty())
+                .forEach(input.missingColumns::add);
+        return input;
     }
 
     /** Like {@link #open}, but reads {@code copy} and names {@code path} in messages. */
     public static CsvInput openCopy(Path path, Path copy, CsvOptions options, List<CsvColumn> columns) {
-        return openFile(new SourceFile(path, copy), options, columns);
+        return openFile(new SourceFile(path, copy), options, columns, false);
     }
 
-    private static CsvInput openFile(SourceFile file, CsvOptions options, List<CsvColumn> columns) {
+    private static CsvInput openFile(
+            SourceFile file, CsvOptions options, List<CsvColumn> columns, boolean isInspection) {
         try {
-            return new CsvInput(file, options, columns);
+            return new CsvInput(file, options, columns, isInspection);
         } catch (CsvException e) {
             file.close();
             throw e;
@@ -112,17 +143,17 @@ public final class CsvInput implements AutoCloseable {
         List<CsvColumn> missing = required.stream()
                 .filter(column -> !getField(column).isPresent())
                 .toList();
-        if (!missing.isEmpty()) {
+        if (!missing.isEmpty() && !isInspection) {
             throw header.createMissingColumnsError(file, missing);
         }
         columns.addAll(required);
     }
 
-    /** Refuses a name in {@code --column} or {@code --value} that the reader has not asked for. */
+    /** Refuses a rule for a column that the reader has not asked for, or that selects rows by an absent header. */
     public void requireOverridesUsed() {
         List<String> names = selection.listUnusedOverrides();
         if (!names.isEmpty()) {
-            throw new CsvException(describeUnusedOverrides(names));
+            throw new CsvException(file + ": " + String.join("; ", names));
         }
     }
 
@@ -154,9 +185,16 @@ public final class CsvInput implements AutoCloseable {
         rowChecks.add(check);
     }
 
-    /** Runs {@code check} on each non-empty field that is neither read nor named by {@code --ignore-column}. */
-    public void addIgnoredFieldCheck(Consumer<CsvField> check) {
-        ignoredFieldChecks.add(check);
+    /** Refuses any value that is neither read nor declared by the mapping. The error names {@code commandLine}, which drafts one. */
+    public void refuseUndeclaredValues(String commandLine) {
+        draftCommand = commandLine;
+    }
+
+    /** Counts {@code synonym} as an unread column, unless it repeats {@code field} in every row. */
+    public void requireEqualSynonym(CsvField field, CsvField synonym) {
+        if (!scanner.hasEqualValues(field.getIndex(), synonym.getIndex(), text -> text.toLowerCase(Locale.ROOT))) {
+            selection.removeSynonym(synonym.getIndex());
+        }
     }
 
     /** Lets numbers carry a currency sign or code that {@code check} accepts for the current row. */
@@ -174,20 +212,33 @@ public final class CsvInput implements AutoCloseable {
         return header.names();
     }
 
-    /** Returns the fields that {@link #addIgnoredFieldCheck} covers, once the first row has been read. */
-    public List<CsvField> getIgnoredFields() {
-        return ignoredFields;
+    /** Returns the required columns that a file under inspection lacks. */
+    public List<CsvColumn> getMissingColumns() {
+        return missingColumns;
     }
 
-    /** Returns the quoted header of a column with one of {@code normalizedNames} that is not read and differs from {@code field}. */
-    public Optional<String> findDifferingColumn(CsvField field, Set<String> normalizedNames) {
-        return selection
-                .getIgnoredIndexes()
-                .filter(index ->
-                        normalizedNames.contains(header.normalizedNames().get(index))
-                                && !scanner.hasEqualValues(field.getIndex(), index, UnaryOperator.identity()))
-                .mapToObj(index -> CsvField.quoteValue(header.names().get(index)))
-                .findFirst();
+    /** Returns the accessors of the columns that are neither read nor declared. The reader must have requested its columns. */
+    public List<CsvField> listUndeclaredFields() {
+        return IntStream.of(selection.getUndeclaredIndexes())
+                .mapToObj(index -> createField(index, CsvColumn.Type.TEXT))
+                .toList();
+    }
+
+    /** Reads the whole file, and returns the columns that are neither read nor declared, and those with values that are not allowed. */
+    public List<ColumnValues> surveyUndeclaredColumns() {
+        return surveyColumns(createUndeclaredColumns(), Long.MAX_VALUE).stream()
+                .filter(column -> !column.getValues().isEmpty())
+                .toList();
+    }
+
+    /** Reads the whole file, and returns the values of {@code field} that the mapping does not translate. */
+    public ColumnValues surveyField(CsvField field) {
+        List<String> words = options.mapping().rules().stream()
+                .filter(rule -> rule.isTranslation() && rule.matchesHeader(field.getHeader()))
+                .map(MappingRule::value)
+                .toList();
+        return surveyColumns(Map.of(field.getIndex(), new ColumnValues(field.getHeader(), words)), Long.MAX_VALUE)
+                .get(0);
     }
 
     /**
@@ -204,36 +255,24 @@ public final class CsvInput implements AutoCloseable {
                 .toList();
     }
 
-    /** Advances to the next row that is neither empty nor a total; returns false at the end of the file. */
+    /** Advances to the next row that is not empty, a total or excluded by the mapping; returns false at the end of the file. */
     public boolean nextRow() {
-        if (structure == null) {
-            structure = new RowStructure(header, rows, scanner, columns, selection.getNumericIndexes());
-            ignoredFields = selection
-                    .getIgnoredIndexes()
-                    .mapToObj(index -> createField(index, CsvColumn.Type.TEXT))
-                    .toList();
+        if (dataRows == null) {
+            dataRows = openDataRows(rows, notice -> options.notices().accept(file + ", " + notice));
+            refusedIndexes = draftCommand == null ? refusedIndexes : selection.getUndeclaredIndexes();
             if (isFirstSegment) {
                 reportUnusedColumns();
             }
-            // The meaning of a synonym is known, so the symbol S is no evidence of a side.
-            Set<Integer> synonymIndexes = requestedFields.values().stream()
-                    .flatMap(field -> Stream.ofNullable(field.getSynonym()))
-                    .map(CsvField::getIndex)
-                    .collect(Collectors.toSet());
-            ignoredFields = ignoredFields.stream()
-                    .filter(field -> !synonymIndexes.contains(field.getIndex()))
-                    .toList();
         }
-        while (rows.nextRow()) {
-            structure.checkFields();
-            if (!structure.isTotalRow()) {
-                structure.checkComplete();
-                runRowChecks();
-                return true;
-            }
-            options.notices().accept(file + ", line " + getLineNumber() + ": skipping a total row");
+        if (!dataRows.nextRow()) {
+            return false;
         }
-        return false;
+        checkDeclared();
+        // An indexed loop, because an iterator per row would be the reader's only allocation.
+        for (int i = 0; i < rowChecks.size(); i++) {
+            rowChecks.get(i).run();
+        }
+        return true;
     }
 
     public long getLineNumber() {
@@ -271,9 +310,24 @@ public final class CsvInput implements AutoCloseable {
         return options;
     }
 
-    /** Returns the keys that {@code keyFunction} derives from the texts of {@code fields} in every row. It scans once per function instance. */
-    public Set<Object> collectKeys(List<CsvField> fields, Function<List<String>, Optional<Object>> keyFunction) {
-        return scanner.collectKeys(fields, keyFunction);
+    /** Returns whether the translated texts of {@code fields} match in any row. It scans once per {@code predicate} instance. */
+    public boolean hasRow(List<CsvField> fields, Predicate<List<String>> predicate) {
+        return scanner.hasRow(fields, predicate);
+    }
+
+    @Nullable
+    ZoneId getTimeZone() {
+        return timeZone;
+    }
+
+    @Nullable
+    ZoneId getDateZone() {
+        return dateZone;
+    }
+
+    /** Returns the end of a message about an unknown word. */
+    String getMappingRemedy() {
+        return draftCommand == null ? "" : ". To state its meaning, draft a mapping with: " + draftCommand;
     }
 
     ColumnScanner getScanner() {
@@ -309,24 +363,65 @@ public final class CsvInput implements AutoCloseable {
         return new CsvField(this, source, type, synonym);
     }
 
-    /** Indexed loops, because an iterator per row would be the reader's only allocation. */
-    private void runRowChecks() {
-        for (int i = 0; i < rowChecks.size(); i++) {
-            rowChecks.get(i).run();
+    private DataRows openDataRows(RowReader reader, Consumer<String> notices) {
+        return new DataRows(
+                reader,
+                new RowStructure(header, reader, scanner, columns, selection.getNumericIndexes()),
+                filter,
+                notices);
+    }
+
+    private void checkDeclared() {
+        RowBuffer row = rows.getRow();
+        boolean isDeclared = filter.isAllowed(row);
+        for (int index : refusedIndexes) {
+            isDeclared &= row.getLength(index) == 0;
         }
-        for (int i = 0; i < ignoredFields.size(); i++) {
-            CsvField field = ignoredFields.get(i);
-            int checkCount = field.isEmpty() ? 0 : ignoredFieldChecks.size();
-            for (int j = 0; j < checkCount; j++) {
-                ignoredFieldChecks.get(j).accept(field);
+        if (isDeclared) {
+            return;
+        }
+        Map<Integer, ColumnValues> undeclared = createUndeclaredColumns();
+        undeclared.forEach((index, column) -> column.addValue(row, index));
+        throw createError("no mapping says what these values mean, and they may change the meaning of their rows:\n"
+                + surveyColumns(undeclared, MAX_SAMPLE_ROW_COUNT).stream()
+                        .filter(column ->
+                                column.hasUndeclaredValue() && (draftCommand != null || column.isRestricted()))
+                        .limit(MAX_LISTED_COLUMNS)
+                        .map(column -> "  " + column.describeValues() + "\n")
+                        .collect(Collectors.joining())
+                + (draftCommand == null
+                        ? ""
+                        : "Draft a mapping with: " + draftCommand + "\nReview it, and pass it as --mapping. ")
+                + "For one load, pass --ignore-column HEADER, --column NAME=HEADER or --select-rows HEADER=VALUE");
+    }
+
+    /** Returns, by index, the columns that are undeclared or restricted. */
+    private Map<Integer, ColumnValues> createUndeclaredColumns() {
+        Map<Integer, ColumnValues> columnsByIndex = new TreeMap<>();
+        for (int index : selection.getUndeclaredIndexes()) {
+            columnsByIndex.put(index, new ColumnValues(header.names().get(index), List.of()));
+        }
+        filter.getAllowedValues()
+                .forEach((index, values) -> columnsByIndex.put(
+                        index, new ColumnValues(header.names().get(index), values)));
+        return columnsByIndex;
+    }
+
+    private List<ColumnValues> surveyColumns(Map<Integer, ColumnValues> columnsByIndex, long maxRowCount) {
+        try (RowReader reader = header.openDataRows(file, FileSegment.WHOLE_FILE)) {
+            DataRows scan = openDataRows(reader, notice -> {});
+            for (long rowCount = 0; rowCount < maxRowCount && scan.nextRow(); rowCount++) {
+                columnsByIndex.forEach((index, column) -> column.addValue(reader.getRow(), index));
             }
         }
+        return List.copyOf(columnsByIndex.values());
     }
 
     private void reportUnusedColumns() {
         if (header.lineNumber() > 1 && header.upperRows().isEmpty()) {
             options.notices().accept(file + ", line " + header.lineNumber() + ": skipping the lines above this header");
         }
+        List<CsvField> ignoredFields = draftCommand == null ? listUndeclaredFields() : List.of();
         if (!ignoredFields.isEmpty()) {
             options.notices()
                     .accept(file + ": ignoring the column" + (ignoredFields.size() == 1 ? " " : "s ")
@@ -336,14 +431,6 @@ public final class CsvInput implements AutoCloseable {
                                     .collect(Collectors.joining(", "))
                             + (ignoredFields.size() > MAX_LISTED_COLUMNS ? ", ..." : ""));
         }
-        List<String> names = selection.listUnusedOverrides();
-        if (!names.isEmpty()) {
-            options.notices().accept(describeUnusedOverrides(names));
-        }
-    }
-
-    private String describeUnusedOverrides(List<String> names) {
-        return file + ": --column or --value names " + String.join(", ", names)
-                + ", but this command reads no such column from the file";
+        selection.listUnusedOverrides().forEach(problem -> options.notices().accept(file + ": " + problem));
     }
 }

@@ -12,13 +12,17 @@ import org.jspecify.annotations.Nullable;
 public record CsvOptions(
         @Nullable DecimalSeparator decimalSeparator,
         @Nullable DateOrder dateOrder,
-        ColumnOverrides overrides,
+        ColumnMapping mapping,
         boolean exactIds,
         Consumer<String> notices) {
     public static final CsvOptions DEFAULT = new CsvOptions(null, null);
 
     public CsvOptions(@Nullable DecimalSeparator decimalSeparator, @Nullable DateOrder dateOrder) {
-        this(decimalSeparator, dateOrder, ColumnOverrides.NONE, false, notice -> {});
+        this(decimalSeparator, dateOrder, ColumnMapping.NONE, false, notice -> {});
+    }
+
+    public CsvOptions withMapping(ColumnMapping otherMapping) {
+        return new CsvOptions(decimalSeparator, dateOrder, otherMapping, exactIds, notices);
     }
 
     /** The character before the fraction. The other one may separate thousands. */

@@ -23,4 +23,8 @@ public final class CsvOutput {
     static boolean isEscapedFormula(String text) {
         return text.startsWith("'") && escapeFormula(text.substring(1)).equals(text);
     }
+
+    static String unescapeFormula(String text) {
+        return isEscapedFormula(text) ? text.substring(1) : text;
+    }
 }

@@ -13,16 +13,23 @@ final class DataRowMatcher {
 
     private final Header header;
     private final List<CsvColumn> required;
+    private final List<CsvColumn> numeric;
 
     DataRowMatcher(Header header, List<CsvColumn> columns) {
         this.header = header;
+        numeric = columns.stream()
+                .filter(column -> column.type() != CsvColumn.Type.TEXT && header.findIndex(column) != Header.ABSENT)
+                .toList();
         required = columns.stream()
                 .filter(column -> column.required() && header.findIndex(column) != Header.ABSENT)
                 .toList();
     }
 
-    /** Returns whether a row, or one of its lines, looks like data. */
-    boolean containsDataRow(List<String> fields) {
+    /** Returns whether a title, or one of its lines, looks like data. A comma in a number or before a space is text. */
+    boolean containsDataRow(List<String> titleFields) {
+        List<String> fields = titleFields.stream()
+                .map(value -> isNumber(value) ? value.replace(",", "") : value.replace(", ", " "))
+                .toList();
         List<String> singleLineFields =
                 fields.stream().map(value -> value.replaceAll("[\r\n]", " ")).toList();
         return countDataLines(singleLineFields) > 0 || countDataLines(fields) > 0;
@@ -37,9 +44,7 @@ final class DataRowMatcher {
 
     private long countDataLines(List<String> fields, String separator, String quotedSeparator) {
         return fields.stream()
-                .map(value -> value.contains("\n") || value.contains("\r")
-                        ? value
-                        : value.replace(separator, quotedSeparator))
+                .map(value -> isMultiline(value) ? value : value.replace(separator, quotedSeparator))
                 .collect(Collectors.joining(separator))
                 .lines()
                 .map(line -> Stream.of(line.split(Pattern.quote(separator), -1))
@@ -55,6 +60,7 @@ final class DataRowMatcher {
                 && fields.stream()
                         .anyMatch(value ->
                                 isNumber(value) && !COMPACT_DATE.matcher(value).matches())
+                && (numeric.isEmpty() || numeric.stream().anyMatch(column -> matchesColumn(fields, column)))
                 && required.stream().allMatch(column -> matchesColumn(fields, column));
     }
 
@@ -71,5 +77,9 @@ final class DataRowMatcher {
 
     private static boolean isNumber(String value) {
         return !value.isEmpty() && NumberParser.isNumber(CurrencySign.removeSign(value));
+    }
+
+    private static boolean isMultiline(String value) {
+        return value.contains("\n") || value.contains("\r");
     }
 }

@@ -62,7 +62,8 @@ final class DateParser {
     /** Returns the order under which {@code text} is a date, if there is exactly one. */
     static Optional<DateOrder> findImpliedOrder(String text) {
         Matcher matcher = YEAR_LAST_SYNTAX.matcher(text);
-        if (!matcher.matches()) {
+        // A time may follow.
+        if (!matcher.lookingAt()) {
             return Optional.empty();
         }
         if (Integer.parseInt(matcher.group("second")) > MONTH_COUNT) {

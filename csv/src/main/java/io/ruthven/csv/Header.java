@@ -21,31 +21,39 @@ record Header(
         List<String> names,
         List<String> normalizedNames,
         List<List<String>> upperRows,
-        ColumnOverrides overrides) {
+        ColumnMapping mapping) {
     static final int ABSENT = -1;
 
     private static final char[] SEPARATORS = {',', ';', '\t', '|'};
     private static final int MAX_TITLE_ROWS = 50;
     private static final int MAX_LISTED_NAMES = 20;
 
-    static Header findHeader(SourceFile file, List<CsvColumn> columns, ColumnOverrides overrides) {
+    /** Unless {@code requiresColumns}, a file without such a row has the row that comes closest as its header. */
+    static Header findHeader(SourceFile file, List<CsvColumn> columns, ColumnMapping mapping, boolean requiresColumns) {
         List<CsvColumn> required = columns.stream()
                 .filter(column ->
-                        column.required() && overrides.findValue(column).isEmpty())
+                        column.required() && mapping.findConstant(column).isEmpty())
                 .toList();
+        int statedLineNumber = mapping.findSetting(MappingRule.Kind.HEADER_LINE)
+                .map(Integer::parseInt)
+                .orElse(0);
         List<Header> partialMatches = new ArrayList<>();
         List<CsvException> readErrors = new ArrayList<>();
         for (char separator : SEPARATORS) {
             try (RowReader rows = new RowReader(file, FileSegment.WHOLE_FILE, separator, true)) {
                 List<List<String>> titleRows = new ArrayList<>();
-                for (int rowIndex = 0; rowIndex <= MAX_TITLE_ROWS && rows.nextRow(); rowIndex++) {
-                    Header candidate = fromRow(rows.getRow(), separator, titleRows, overrides);
+                int maxRowCount = statedLineNumber > 0 ? statedLineNumber : MAX_TITLE_ROWS + 1;
+                for (int rowIndex = 0; rowIndex < maxRowCount && rows.nextRow(); rowIndex++) {
+                    Header candidate = fromRow(rows.getRow(), separator, titleRows, mapping);
                     titleRows.add(rows.getRow().toStrings());
+                    if (statedLineNumber > 0 && candidate.lineNumber != statedLineNumber) {
+                        continue;
+                    }
                     int missingCount = candidate.listMissingColumns(required).size();
                     if (missingCount == 0 && !candidate.isLabelAndValue(required)) {
                         return candidate.withPadding(file);
                     }
-                    if (missingCount > 0 && (missingCount < required.size() || rowIndex == 0)) {
+                    if (missingCount > 0) {
                         partialMatches.add(candidate);
                     }
                 }
@@ -55,20 +63,24 @@ record Header(
             }
         }
         Header closest = partialMatches.stream()
-                .min(Comparator.comparingInt(
-                        header -> header.listMissingColumns(required).size()))
+                .min(Comparator.<Header>comparingInt(
+                                header -> header.listMissingColumns(required).size())
+                        .thenComparingInt(header -> -header.names.size()))
                 .orElseThrow(() -> readErrors.isEmpty()
                         ? new CsvException(
-                                file + ": the file is empty; expected a header with " + formatColumns(required))
+                                file + ": " + (statedLineNumber > 0 ? "line " + statedLineNumber : "the file")
+                                        + " is empty; expected a header with " + formatColumns(required))
                         : readErrors.get(0));
-        throw closest.createMissingColumnsError(file, closest.listMissingColumns(required));
+        if (requiresColumns) {
+            throw closest.createMissingColumnsError(file, closest.listMissingColumns(required));
+        }
+        return closest.withPadding(file);
     }
 
     CsvException createMissingColumnsError(SourceFile file, List<CsvColumn> missing) {
         String name = missing.get(0).names().get(0);
-        String remedy = overrides
-                .findHeader(missing.get(0))
-                .map(entry -> "None matches --column " + entry)
+        String remedy = mapping.findHeader(missing.get(0))
+                .map(rule -> "None matches " + rule.formatOption())
                 .orElse("Pass --column " + name + "=HEADER for another header, or --value " + name
                         + "=VALUE for a constant");
         return new CsvException(
@@ -81,9 +93,8 @@ record Header(
 
     /** Returns the index of {@code column} in a row, or {@link #ABSENT}. */
     int findIndex(CsvColumn column) {
-        return overrides
-                .findHeader(column)
-                .map(entry -> findIndex(entry.getValue()))
+        return mapping.findHeader(column)
+                .map(rule -> findIndex(rule.header()))
                 .orElseGet(() -> findIndexes(column.names()).findFirst().orElse(ABSENT));
     }
 
@@ -92,7 +103,7 @@ record Header(
         return headers.stream()
                 .map(CsvColumn::normalizeName)
                 .mapToInt(normalizedNames::indexOf)
-                .filter(index -> index != ABSENT && !overrides.isOverridden(names.get(index)));
+                .filter(index -> index != ABSENT && !mapping.isOverridden(names.get(index)));
     }
 
     /** Opens a pass over the rows below this header. */
@@ -123,7 +134,7 @@ record Header(
                     names,
                     normalizedNames,
                     upperRows,
-                    overrides);
+                    mapping);
         } catch (CsvException spaceAfterClosingQuote) {
             return this;
         }
@@ -139,8 +150,7 @@ record Header(
                 : normalizedNames.indexOf(CsvColumn.normalizeName(header));
     }
 
-    private static Header fromRow(
-            RowBuffer row, char separator, List<List<String>> titleRows, ColumnOverrides overrides) {
+    private static Header fromRow(RowBuffer row, char separator, List<List<String>> titleRows, ColumnMapping mapping) {
         List<String> names = row.toStrings();
         List<List<String>> upperRows = List.of();
         if (row.getWidth() == 1 && row.getWrittenWidth() > 1) {
@@ -163,7 +173,7 @@ record Header(
                 names,
                 normalizedNames,
                 upperRows,
-                overrides);
+                mapping);
     }
 
     private static String formatColumns(List<CsvColumn> columns) {

@@ -18,7 +18,9 @@ public final class KeyedRows<K, V> {
     public void addRow(K key, V value) {
         Row<V> earlier = rows.putIfAbsent(key, new Row<>(keyField.getLineNumber(), value));
         if (earlier != null && !earlier.value().equals(value)) {
-            throw keyField.createError("line " + earlier.lineNumber() + " has the same key and different contents");
+            throw keyField.createError(
+                    "line " + earlier.lineNumber()
+                            + " has the same key and different contents; if only some rows are input, pass --select-rows HEADER=VALUE");
         }
     }
 

@@ -138,6 +138,22 @@ final class RowBuffer extends AbstractBaseCsvCallbackHandler<RowBuffer> {
         return length == 0 ? "" : new String(characters, offsets[index], length);
     }
 
+    boolean hasText(int index, String text) {
+        boolean matches = getLength(index) == text.length();
+        for (int i = 0; matches && i < text.length(); i++) {
+            matches = characters[offsets[index] + i] == text.charAt(i);
+        }
+        return matches;
+    }
+
+    boolean hasTextIgnoringCase(int index, String text) {
+        boolean matches = getLength(index) == text.length();
+        for (int i = 0; matches && i < text.length(); i++) {
+            matches = Character.toLowerCase(characters[offsets[index] + i]) == Character.toLowerCase(text.charAt(i));
+        }
+        return matches;
+    }
+
     private static boolean isPadding(char character) {
         return character == ' ' || character == '\t' || character == '\u00a0';
     }

@@ -154,7 +154,10 @@ final class RowStructure {
                     "the file seems to be truncated: its last row has no line end and only " + row.getWrittenWidth()
                             + " of " + header.names().size() + " fields. If the row is complete, add a line end");
         }
-        if (row.getWrittenWidth() >= header.names().size() || !scanner.hasOneShortRow()) {
+        // If every line ends with a separator, a short row still has as many fields as the header has names.
+        int fieldCount =
+                row.getWrittenWidth() < header.names().size() ? header.names().size() : header.fieldCount();
+        if (row.getWrittenWidth() >= fieldCount || !scanner.hasOneShortRow(fieldCount)) {
             return;
         }
         int endIndex = 0;
@@ -169,7 +172,7 @@ final class RowStructure {
             if (scanner.computeShare(endIndex, IS_AMOUNT) >= MIN_NUMERIC_SHARE) {
                 throw rows.createError("only this row has fewer fields than the header, " + row.getWrittenWidth()
                         + " of "
-                        + header.names().size() + ", so " + CsvField.quoteValue(row.getString(endIndex - 1))
+                        + fieldCount + ", so " + CsvField.quoteValue(row.getString(endIndex - 1))
                         + " may belong to " + CsvField.quoteValue(header.names().get(endIndex))
                         + ". If only its last values are empty, add their field separators");
             }

@@ -2,9 +2,9 @@ package io.ruthven.http;
 
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.InputField;
-import io.ruthven.csv.booking.ColumnChecks;
 import io.ruthven.csv.booking.FieldResolver;
 import io.ruthven.csv.booking.FillParser;
+import io.ruthven.csv.booking.InstrumentUnits;
 import io.ruthven.csv.booking.ReferenceIndex;
 import io.ruthven.csv.booking.RowRejectedException;
 import io.ruthven.csv.booking.UnknownNames;
@@ -144,7 +144,7 @@ final class FillEndpoint {
         ArrayDeque<Unit> units = new ArrayDeque<>();
         for (JsonFields fill : fills) {
             FillParser parser = new FillParser(fill::getField, resolver, call.getStatus()::stateMachineVersion);
-            ColumnChecks.createUnitsCheck(
+            InstrumentUnits.createUnitsCheck(
                             fill::getField, fill.getField(ReferenceIndex.INSTRUMENT_COLUMN), resolver.instruments())
                     .ifPresent(Runnable::run);
             fill.checkAllRequested();

@@ -9,9 +9,9 @@ import static io.ruthven.csv.booking.ReferenceIndex.INSTRUMENT_COLUMN;
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
-import io.ruthven.csv.booking.ColumnChecks;
 import io.ruthven.csv.booking.Columns;
 import io.ruthven.csv.booking.FieldResolver;
+import io.ruthven.csv.booking.InstrumentUnits;
 import io.ruthven.protocol.command.Adjustment;
 import io.ruthven.protocol.command.Expiry;
 import io.ruthven.protocol.command.FillId;
@@ -149,7 +149,7 @@ final class BackOfficeCommands {
             CsvField deliverInstrument = input.getField(DELIVER_INSTRUMENT);
             CsvField deliverQuantity = input.getField(DELIVER_QUANTITY);
             CsvField deliverPrice = input.getField(DELIVER_PRICE);
-            ColumnChecks.checkSecondInstrument(
+            InstrumentUnits.checkSecondInstrument(
                     input,
                     deliverInstrument,
                     deliverPrice,

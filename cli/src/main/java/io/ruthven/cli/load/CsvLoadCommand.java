@@ -9,12 +9,13 @@ import io.ruthven.cli.query.ClusterReferences;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.file.OutputFile;
 import io.ruthven.csv.CsvColumn;
+import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
-import io.ruthven.csv.booking.ColumnChecks;
+import io.ruthven.csv.KeyKind;
 import io.ruthven.csv.booking.Columns;
 import io.ruthven.csv.booking.FieldResolver;
+import io.ruthven.csv.booking.InstrumentUnits;
 import io.ruthven.csv.booking.ReferenceIndex;
-import io.ruthven.csv.booking.SideCheck;
 import io.ruthven.csv.booking.SynonymCheck;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
@@ -63,6 +64,11 @@ abstract class CsvLoadCommand extends BaseCommand {
     }
 
     abstract List<CsvColumn> getRequiredColumns();
+
+    /** Returns the columns of a usual file, by which {@code load inspect} finds the header. */
+    List<CsvColumn> getUsualColumns() {
+        return getRequiredColumns();
+    }
 
     abstract RowParser createParser(CsvInput input, FieldResolver resolver);
 
@@ -139,6 +145,9 @@ abstract class CsvLoadCommand extends BaseCommand {
         for (Supplier<CsvInput> opener : input.splitRows(segmentCount, MIN_SEGMENT_BYTES)) {
             segments.add(consumer -> {
                 try (CsvInput segment = opener.get()) {
+                    if (!definesReferenceData()) {
+                        segment.refuseUndeclaredValues(formatOptions.formatDraftCommand(file));
+                    }
                     new CsvCommandReader(segment, createCheckedParser(segment, resolver)).readCommands(consumer);
                 }
             });
@@ -166,22 +175,26 @@ abstract class CsvLoadCommand extends BaseCommand {
     }
 
     /** Adds the checks that the parser's columns call for, so that no loader can omit them. */
-    private RowParser createCheckedParser(CsvInput input, FieldResolver resolver) {
+    final RowParser createCheckedParser(CsvInput input, FieldResolver resolver) {
         RowParser parser = createParser(input, resolver);
-
-        // A reversal, which has no instrument, is itself a cancel.
-        if (input.isRequested(BackOfficeCommands.REASON) && input.isRequested(ReferenceIndex.INSTRUMENT_COLUMN)) {
-            ColumnChecks.checkVoidRows(input);
-        }
         if (!definesReferenceData()) {
-            input.findRequestedField(ReferenceIndex.INSTRUMENT_COLUMN)
-                    .ifPresent(instrument -> ColumnChecks.checkInstrument(input, instrument, resolver.instruments()));
+            input.findRequestedField(ReferenceIndex.INSTRUMENT_COLUMN).ifPresent(instrument -> {
+                InstrumentUnits.checkInstrument(input, instrument, resolver.instruments());
+                // Beside a symbol, "Instrument" may hold a type of security. An ID leaves no such doubt.
+                for (CsvField synonym = instrument.getSynonym();
+                        synonym != null && instrument.getKeyKind() != KeyKind.ID;
+                        synonym = synonym.getSynonym()) {
+                    input.requireEqualSynonym(instrument, synonym);
+                }
+            });
         }
         SynonymCheck.checkSynonyms(input);
-        // Last, because the other checks can say more exactly what a column holds.
         input.findRequestedField(Columns.QUANTITY)
-                .ifPresent(quantity -> SideCheck.checkSides(input, quantity, parser.getQuantities()));
-        input.findRequestedField(BackOfficeCommands.CASH).ifPresent(cash -> SideCheck.checkCashSigns(input, cash));
+                .ifPresent(quantity -> input.addRowCheck(() -> {
+                    if (!quantity.isEmpty() && quantity.hasCurrencySign()) {
+                        throw quantity.createError("expected a number of units, not an amount of money");
+                    }
+                }));
         return parser;
     }
 

@@ -2,12 +2,10 @@ package io.ruthven.cli.load;
 
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
-import io.ruthven.csv.booking.ColumnChecks;
 import io.ruthven.csv.booking.Columns;
-import io.ruthven.csv.booking.ExecutedAmountCheck;
 import io.ruthven.csv.booking.FieldResolver;
+import io.ruthven.csv.booking.FillColumns;
 import io.ruthven.csv.booking.FillParser;
-import io.ruthven.csv.booking.SideCheck;
 import io.ruthven.csv.booking.UnknownNames;
 import io.ruthven.protocol.command.Command;
 import java.util.Optional;
@@ -31,9 +29,7 @@ final class FillRowParser implements RowParser {
         if (!action.isPresent()) {
             input.requireColumns(FillParser.EXECUTION_COLUMNS);
         }
-        SideCheck.checkSaleSigns(input);
-        ColumnChecks.checkActions(input);
-        ExecutedAmountCheck.checkExecutedAmounts(input);
+        FillColumns.checkFills(input);
     }
 
     @Override
@@ -49,11 +45,6 @@ final class FillRowParser implements RowParser {
     @Override
     public String getGroupId() {
         return parser.getGroupId();
-    }
-
-    @Override
-    public SideCheck.Quantities getQuantities() {
-        return SideCheck.Quantities.TRADES;
     }
 
     @Override

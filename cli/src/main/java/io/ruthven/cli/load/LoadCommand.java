@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
             BackOfficeCommands.Transfers.class,
             BackOfficeCommands.Expiries.class,
             BackOfficeCommands.Splits.class,
-            BackOfficeCommands.Reversals.class
+            BackOfficeCommands.Reversals.class,
+            InspectCommand.class
         })
 public final class LoadCommand {}

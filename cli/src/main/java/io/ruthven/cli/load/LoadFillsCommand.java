@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -49,6 +50,12 @@ final class LoadFillsCommand extends CsvLoadCommand {
     @Override
     List<CsvColumn> getRequiredColumns() {
         return FillParser.IDENTITY_COLUMNS;
+    }
+
+    @Override
+    List<CsvColumn> getUsualColumns() {
+        return Stream.concat(FillParser.IDENTITY_COLUMNS.stream(), FillParser.EXECUTION_COLUMNS.stream())
+                .toList();
     }
 
     @Override

@@ -64,7 +64,7 @@ final class LoadMarksCommand extends ClientCommand {
         MarksDateCheck dateCheck = new MarksDateCheck(asOf, OffsetDateTime.now(ZoneId.systemDefault()));
         List<Mark> marks = MarksFiles.readMarks(
                 file,
-                exchangeRatesFile == null ? options : MarksFiles.selectOverrides(options, false),
+                exchangeRatesFile == null ? options : MarksFiles.selectRules(options, false),
                 ClusterReferences.indexInstruments(client),
                 new RetiredInstrumentFinder(client),
                 !baseVersion.isEmpty(),
@@ -76,7 +76,7 @@ final class LoadMarksCommand extends ClientCommand {
                 marks,
                 exchangeRatesFile == null
                         ? List.of()
-                        : MarksFiles.readExchangeRates(exchangeRatesFile, MarksFiles.selectOverrides(options, true)));
+                        : MarksFiles.readExchangeRates(exchangeRatesFile, MarksFiles.selectRules(options, true)));
         Result result = stageDates(client, version.toDateCommands(dateCheck.getOtherDates()))
                 .orElseGet(() -> ReferenceDataLoader.loadMarks(client, version, baseVersion, asOf)
                         .join());

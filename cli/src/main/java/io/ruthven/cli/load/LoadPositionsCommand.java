@@ -82,6 +82,8 @@ final class LoadPositionsCommand extends CsvLoadCommand {
         CsvField cash = input.getField(CASH);
         CsvField reason = input.getField(BackOfficeCommands.REASON);
         CsvField bookingId = input.getField(CsvColumn.ofText("booking_id"));
+        // An export of a cut has these too.
+        List.of("mark", "profit", "desk").forEach(name -> input.getField(CsvColumn.ofText(name)));
         Map<Long, Long> lineNumbersByRowKey = new HashMap<>();
         return () -> {
             int accountId = resolver.getAccountId(account);

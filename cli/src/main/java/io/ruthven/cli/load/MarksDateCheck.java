@@ -53,8 +53,6 @@ final class MarksDateCheck {
     private static final Pattern UTC_TIME =
             Pattern.compile("(?i).+[ T-](?<time>\\d\\d:[\\d:.]+) ?(Z|UTC|GMT|\\+00(:?00)?)");
 
-    private static final Pattern TIME_START = Pattern.compile("(?i)(, |[ T-])\\d{1,2}:\\d\\d");
-
     /** {@code date} applies if every UTC time in the column is midnight, and {@code marketDate} otherwise. */
     private record RowDate(LocalDate date, LocalDate marketDate, String location) {}
 
@@ -222,8 +220,9 @@ final class MarksDateCheck {
     /** Returns the date as it is written. */
     private static @Nullable LocalDate findDate(CsvField field) {
         try {
-            Matcher time = TIME_START.matcher(field.getText());
-            return time.find(1) ? field.getDatePrefix(time.start()) : field.getDate();
+            return field.findTimestamp()
+                    .map(time -> time.localTime().toLocalDate())
+                    .orElseGet(field::getDate);
         } catch (CsvException e) {
             return null;
         }

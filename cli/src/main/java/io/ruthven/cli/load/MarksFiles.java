@@ -2,26 +2,25 @@ package io.ruthven.cli.load;
 
 import static io.ruthven.csv.booking.ReferenceIndex.INSTRUMENT_COLUMN;
 
-import io.ruthven.csv.ColumnOverrides;
+import io.ruthven.csv.ColumnMapping;
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
 import io.ruthven.csv.CsvOptions;
 import io.ruthven.csv.KeyedRows;
-import io.ruthven.csv.booking.ColumnChecks;
 import io.ruthven.csv.booking.Currencies;
+import io.ruthven.csv.booking.InstrumentUnits;
 import io.ruthven.csv.booking.ReferenceIndex;
 import io.ruthven.protocol.command.ExchangeRate;
+import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.InvalidCommandException;
 import io.ruthven.protocol.command.Mark;
 import io.ruthven.risk.scenario.RetiredInstruments;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Reads the two files of a marks version. A version is all or nothing, so any invalid row is an input error. */
@@ -31,25 +30,23 @@ final class MarksFiles {
     private static final CsvColumn TO_CURRENCY = CsvColumn.ofText("to_currency", "to");
     private static final CsvColumn RATE = CsvColumn.ofNumber("rate");
 
+    private static final Predicate<String> IS_POWER_OF_TEN =
+            Pattern.compile("10*([.,]0+)?").asMatchPredicate();
+
     private MarksFiles() {}
 
-    /** Returns {@code options} with the overrides of the columns of exchange rates, or else with all others. */
-    static CsvOptions selectOverrides(CsvOptions options, boolean forExchangeRates) {
-        Set<String> rateNames = Stream.of(FROM_CURRENCY, TO_CURRENCY, RATE)
+    /** Returns {@code options} with the rules that concern the file of exchange rates, or else the file of marks. */
+    static CsvOptions selectRules(CsvOptions options, boolean forExchangeRates) {
+        List<String> rateNames = Stream.of(FROM_CURRENCY, TO_CURRENCY, RATE)
                 .flatMap(column -> column.names().stream())
-                .map(CsvColumn::normalizeName)
-                .collect(Collectors.toSet());
-        Map<String, String> headers = new HashMap<>(options.overrides().headers());
-        Map<String, String> values = new HashMap<>(options.overrides().values());
-        Stream.of(headers, values)
-                .forEach(entries -> entries.keySet()
-                        .removeIf(name -> rateNames.contains(CsvColumn.normalizeName(name)) != forExchangeRates));
-        return new CsvOptions(
-                options.decimalSeparator(),
-                options.dateOrder(),
-                new ColumnOverrides(headers, values, options.overrides().ignoredHeaders()),
-                options.exactIds(),
-                options.notices());
+                .toList();
+        return options.withMapping(new ColumnMapping(options.mapping().rules().stream()
+                .filter(rule -> switch (rule.kind()) {
+                    case READ, CONSTANT -> rule.suppliesColumn(rateNames) == forExchangeRates;
+                    case SKIP, SELECT, HEADER_LINE -> !forExchangeRates;
+                    default -> true;
+                })
+                .toList()));
     }
 
     /** Skips and lists the rows of retired instruments. */
@@ -63,8 +60,10 @@ final class MarksFiles {
         try (CsvInput input = CsvInput.open(file, options, List.of(INSTRUMENT_COLUMN, MARK))) {
             CsvField instrument = input.getField(INSTRUMENT_COLUMN);
             CsvField price = input.getField(MARK);
-            ColumnChecks.checkInstrument(input, instrument, instruments);
+            InstrumentUnits.checkInstrument(input, instrument, instruments);
             dateCheck.selectColumn(input);
+            Currencies.checkUnreadCurrencies(
+                    input, () -> instruments.findInstrument(instrument).map(Instrument::currency));
             input.requireOverridesUsed();
             List<String> retiredNames = new ArrayList<>();
             KeyedRows<Integer, Mark> marks = new KeyedRows<>(instrument);
@@ -97,7 +96,7 @@ final class MarksFiles {
             CsvField fromCurrency = input.getField(FROM_CURRENCY);
             CsvField toCurrency = input.getField(TO_CURRENCY);
             CsvField rate = input.getField(RATE);
-            ColumnChecks.checkQuoteUnits(input);
+            input.listUndeclaredFields().forEach(field -> input.addRowCheck(() -> checkQuoteUnit(field)));
             KeyedRows<List<String>, ExchangeRate> rates = new KeyedRows<>(fromCurrency);
             while (input.nextRow()) {
                 String from = Currencies.parseCode(fromCurrency);
@@ -109,6 +108,15 @@ final class MarksFiles {
                 }
             }
             return List.copyOf(rates.toMap().values());
+        }
+    }
+
+    /** Central banks quote some rates per 100 or 1,000 units, in a column of powers of ten. */
+    private static void checkQuoteUnit(CsvField field) {
+        if (field.getRawText().startsWith("10") && field.computeShare(IS_POWER_OF_TEN) == 1) {
+            throw field.createError(
+                    "this column is not read but seems to hold the number of units that a rate is quoted for; state each rate per unit, and pass --ignore-column "
+                            + field.getQuotedHeader());
         }
     }
 

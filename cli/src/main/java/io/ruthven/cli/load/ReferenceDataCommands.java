@@ -6,7 +6,6 @@ import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
 import io.ruthven.csv.KeyedRows;
-import io.ruthven.csv.booking.ColumnChecks;
 import io.ruthven.csv.booking.Columns;
 import io.ruthven.csv.booking.Currencies;
 import io.ruthven.csv.booking.FieldResolver;
@@ -136,7 +135,7 @@ final class ReferenceDataCommands {
                                 Instrument::quantityScale,
                                 field -> parseScale(field, Instrument.DEFAULT_QUANTITY_SCALE)));
             };
-            ColumnChecks.checkCurrencies(
+            Currencies.checkUnreadCurrencies(
                     input,
                     () -> Optional.of(mergeField(
                             currency,

@@ -1,6 +1,5 @@
 package io.ruthven.cli.load;
 
-import io.ruthven.csv.booking.SideCheck;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Group;
@@ -25,10 +24,6 @@ interface RowParser {
     /** Combines the commands of consecutive rows with one group ID. */
     default Command createGroup(List<Command> members) {
         return new Group(members.stream().map(Booking.class::cast).toList());
-    }
-
-    default SideCheck.Quantities getQuantities() {
-        return SideCheck.Quantities.POSITIONS;
     }
 
     /** Returns how many parsers may share the input; 1 if a row's meaning or validity depends on earlier rows. */

@@ -6,7 +6,7 @@ import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.cli.testing.ClusterFixture;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.changes.LiveBook;
-import io.ruthven.csv.ColumnOverrides;
+import io.ruthven.csv.ColumnMapping;
 import io.ruthven.csv.CsvOptions;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.risk.report.RiskSettings;
@@ -95,7 +95,7 @@ class RiskWatcherTest {
         CsvOptions options = new CsvOptions(
                 CsvOptions.DEFAULT.decimalSeparator(),
                 CsvOptions.DEFAULT.dateOrder(),
-                ColumnOverrides.NONE,
+                ColumnMapping.NONE,
                 false,
                 notice -> {
                     if (!isAppended.getAndSet(true)) {

@@ -335,7 +335,7 @@ class ValuationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"03/02/2026", "1772485200"})
+    @ValueSource(strings = "03/02/2026")
     @Tag("known-issue")
     void oldMarkWithAnUnreadableDateDoesNotValueTheNewUnits(String time) {
         loadSplit("2026-03-03", 2);

@@ -1,10 +1,14 @@
 package io.ruthven.csv.booking;
 
 import io.ruthven.csv.CsvField;
+import io.ruthven.csv.CsvInput;
 import java.util.Currency;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -38,6 +42,8 @@ public final class Currencies {
             Set.of("ILS"),
             "₺",
             Set.of("TRY"));
+
+    private static final Predicate<String> IS_KNOWN_CODE = Currencies::isKnownCode;
 
     private Currencies() {}
 
@@ -79,5 +85,27 @@ public final class Currencies {
     /** Converts to upper case, except for the convention that a final lower-case letter means a minor unit (GBp). */
     public static String normalizeCode(String code) {
         return MINOR_UNIT.matcher(code).matches() ? code : code.toUpperCase(Locale.ROOT);
+    }
+
+    /**
+     * For a file that needs no mapping: refuses an unread column that holds only currency codes, one of which is not
+     * the row's {@code expectedCurrency}. The reader must have requested its columns.
+     */
+    public static void checkUnreadCurrencies(CsvInput input, Supplier<Optional<String>> expectedCurrency) {
+        for (CsvField field : input.listUndeclaredFields()) {
+            input.addRowCheck(() -> {
+                if (isKnownCode(field.getRawText())
+                        && expectedCurrency
+                                .get()
+                                .filter(code -> !isSameCurrency(field.getText(), code))
+                                .isPresent()
+                        && field.computeShare(IS_KNOWN_CODE) == 1) {
+                    throw field.createError("this column is not read but holds currencies other than "
+                            + expectedCurrency.get().orElseThrow() + "; pass --column currency="
+                            + field.getQuotedHeader()
+                            + " to use it, or --ignore-column " + field.getQuotedHeader());
+                }
+            });
+        }
     }
 }

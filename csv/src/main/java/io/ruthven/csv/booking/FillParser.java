@@ -36,13 +36,13 @@ public final class FillParser {
     public static final List<CsvColumn> EXECUTION_COLUMNS =
             List.of(ACCOUNT_COLUMN, INSTRUMENT_COLUMN, Columns.QUANTITY, Columns.PRICE);
 
-    private enum Action {
+    enum Action {
         NEW,
         CANCEL,
         CORRECT
     }
 
-    private static final Map<String, Action> ACTIONS = Map.of(
+    static final Map<String, Action> ACTIONS = Map.of(
             "new", Action.NEW,
             "cancel", Action.CANCEL,
             "bust", Action.CANCEL,

@@ -19,7 +19,7 @@ public final class SignedQuantity {
             "sell s sold sld sale short ss sellshort shortsell shortsale sellshortexempt selltoopen selltoclose sto stc");
 
     /** Under a generic header, S may be a stock and "short" a type of account, so only these words imply sides. */
-    static final Set<String> UNAMBIGUOUS_KEYWORDS = SIGNS_BY_KEYWORD.keySet().stream()
+    private static final Set<String> UNAMBIGUOUS_KEYWORDS = SIGNS_BY_KEYWORD.keySet().stream()
             .filter(Pattern.compile("buy|bought|bot|sell|sold|sld").asPredicate())
             .collect(Collectors.toSet());
 

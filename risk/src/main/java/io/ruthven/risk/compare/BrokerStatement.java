@@ -4,9 +4,8 @@ import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
 import io.ruthven.csv.CsvOptions;
-import io.ruthven.csv.booking.ColumnChecks;
+import io.ruthven.csv.booking.InstrumentUnits;
 import io.ruthven.csv.booking.ReferenceIndex;
-import io.ruthven.csv.booking.SideCheck;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.RowKey;
 import java.math.BigDecimal;
@@ -80,8 +79,7 @@ public record BrokerStatement(List<Line> lines) {
             CsvField instrument = input.getField(ReferenceIndex.INSTRUMENT_COLUMN);
             CsvField cash = input.getField(CASH);
             CsvField detail = input.getField(DETAIL);
-            SideCheck.checkSides(input, netQuantity, SideCheck.Quantities.POSITIONS);
-            ColumnChecks.checkInstrument(input, instrument, instruments);
+            InstrumentUnits.checkInstrument(input, instrument, instruments);
             List<Line> lines = new ArrayList<>();
             List<Line> lots = new ArrayList<>();
             while (input.nextRow()) {

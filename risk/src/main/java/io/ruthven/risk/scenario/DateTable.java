@@ -1,5 +1,6 @@
 package io.ruthven.risk.scenario;
 
+import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvException;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
@@ -21,7 +22,7 @@ import java.util.stream.IntStream;
 
 /** A CSV file with a date and one number per symbol in each row. An invalid cell is an error only if it is used. */
 final class DateTable {
-    /** What spreadsheets and data frames write for no value, as {@link CsvField#getKeyword} spells it. */
+    /** What spreadsheets and data frames write for no value, as {@link CsvColumn#normalizeName} spells it. */
     private static final Set<String> MISSING_VALUE_KEYWORDS = Set.of("", "na", "nana", "nan", "null", "none");
 
     /** {@code values} is NaN where the cell is empty or, with an entry in {@code errors}, invalid. */
@@ -149,7 +150,7 @@ final class DateTable {
                     row.values()[field.getIndex()] = field.getDecimal().doubleValue();
                 }
             } catch (CsvException e) {
-                if (!MISSING_VALUE_KEYWORDS.contains(field.getKeyword())) {
+                if (!MISSING_VALUE_KEYWORDS.contains(CsvColumn.normalizeName(field.getRawText()))) {
                     row.errors().put(field.getIndex(), String.valueOf(e.getMessage()));
                 }
             }

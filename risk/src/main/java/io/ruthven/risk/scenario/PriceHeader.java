@@ -1,13 +1,12 @@
 package io.ruthven.risk.scenario;
 
-import io.ruthven.csv.ColumnOverrides;
+import io.ruthven.csv.ColumnMapping;
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
 import io.ruthven.csv.CsvOptions;
-import java.util.HashMap;
+import io.ruthven.csv.MappingRule;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Finds the date column and the symbol of every other column in the header of a {@link DateTable}. */
@@ -29,18 +28,10 @@ final class PriceHeader {
             return input;
         }
         input.close();
-        ColumnOverrides stated = options.overrides();
-        Map<String, String> headers = new HashMap<>(stated.headers());
-        headers.putIfAbsent("date", dateHeaders.get(0));
-        ColumnOverrides overrides = new ColumnOverrides(headers, stated.values(), stated.ignoredHeaders());
-        return file.openInput(
-                new CsvOptions(
-                        options.decimalSeparator(),
-                        options.dateOrder(),
-                        overrides,
-                        options.exactIds(),
-                        options.notices()),
-                List.of(DATE));
+        List<MappingRule> rules = options.mapping().rules();
+        ColumnMapping mapping =
+                new ColumnMapping(List.of(new MappingRule(dateHeaders.get(0), MappingRule.Kind.READ, "", "date")));
+        return file.openInput(options.withMapping(mapping.withOverrides(rules)), List.of(DATE));
     }
 
     /** Returns each column's symbol, normalized like a field, or an empty string if it holds no prices. */

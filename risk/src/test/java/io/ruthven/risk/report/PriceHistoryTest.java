@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
-import io.ruthven.csv.ColumnOverrides;
+import io.ruthven.csv.ColumnMapping;
 import io.ruthven.csv.CsvOptions;
 import io.ruthven.export.TestBook;
 import io.ruthven.protocol.FileChecksums;
@@ -323,7 +323,7 @@ class PriceHistoryTest {
         CsvOptions options = new CsvOptions(
                 CsvOptions.DEFAULT.decimalSeparator(),
                 CsvOptions.DEFAULT.dateOrder(),
-                ColumnOverrides.NONE,
+                ColumnMapping.NONE,
                 false,
                 notice -> assertThat(replacement.toFile().renameTo(prices.toFile()))
                         .isTrue());
