@@ -1,5 +1,6 @@
 /*
  * Raft with untrusted restarts: rules 1 to 7, 10 and 11 of docs/recovery.md. `model/check` runs it.
+ * With INITIAL_VOTERS defined, the voter list changes as voter-changes.pml specifies, and VOTERS counts all replicas.
  *
  * Checked: a term has at most one leader, a new leader holds every committed entry, and no index commits twice with
  * different entries. Assumed: at most FAULTS voters at a time have lost data and not yet rejoined.
@@ -40,7 +41,12 @@ mtype = { NO_RESPONSE, DAMAGED, RECOVERING, RESUMED, ACTIVE, FOLLOWER, CANDIDATE
 #endif
 
 /* Index 0 is a sentinel with term 0. */
-typedef Log { byte length; byte term[MAX_ENTRIES + 1]; byte joiner[MAX_ENTRIES + 1] }
+typedef Log {
+    byte length; byte term[MAX_ENTRIES + 1]; byte joiner[MAX_ENTRIES + 1]
+#ifdef INITIAL_VOTERS
+    byte list[MAX_ENTRIES + 1]            /* The voter list in effect at each index. */
+#endif
+}
 
 typedef Voter {
     byte term; byte votedFor = NOBODY; Log log;
@@ -68,13 +74,33 @@ hidden byte i, j, activeCount, undamagedCount, responseCount, lossCount, lastJoi
 #define isAtLeastAsCurrent(a, b) \
     (getLastTerm(a) > getLastTerm(b) || (getLastTerm(a) == getLastTerm(b) && a.length >= b.length))
 
-/* Rule 3. */
-#ifdef BUG_ANY_MAJORITY
-#define isQuorum (responseCount > FAULTS)
-#elif defined(BUG_UNDAMAGED_MAJORITY)
-#define isQuorum (undamagedCount > FAULTS)
+#ifdef INITIAL_VOTERS
+#include "voter-changes.pml"
+#define IF_LIST_CHANGES(statement) statement
 #else
-#define isQuorum (activeCount > FAULTS || (responseCount == VOTERS && undamagedCount > FAULTS))
+#define IF_LIST_CHANGES(statement) skip
+#define getLastList(entries) 0
+#define getVoterCount(v) VOTERS
+#define toleratedLossCount FAULTS
+#define isVoterOf(v, owner) true
+#define isRecipient(entries) true
+#define mayVote(v, candidate) true
+#define mayAppendCommand true
+#define mayCampaign true
+#define mayRestart true
+#define mayForce true
+#endif
+
+/* Rule 3. */
+#define isMajority(count) (count > getVoterCount(id) / 2)
+#ifdef BUG_ANY_MAJORITY
+#define isQuorum isMajority(responseCount)
+#elif defined(BUG_UNDAMAGED_MAJORITY)
+#define isQuorum isMajority(undamagedCount)
+#elif defined(BUG_HALF_DAMAGED)
+#define isQuorum (isMajority(activeCount) || (responseCount == getVoterCount(id) && isMajority(undamagedCount + 1)))
+#else
+#define isQuorum (isMajority(activeCount) || (responseCount == getVoterCount(id) && isMajority(undamagedCount)))
 #endif
 
 inline countResponses() {
@@ -88,7 +114,18 @@ inline countResponses() {
 
 inline copyLog(source, target) {
     target.length = source.length;
-    for (i : 1 .. MAX_ENTRIES) { target.term[i] = source.term[i]; target.joiner[i] = source.joiner[i] }
+    for (i : 1 .. MAX_ENTRIES) {
+        target.term[i] = source.term[i]; target.joiner[i] = source.joiner[i];
+        IF_LIST_CHANGES(target.list[i] = source.list[i])
+    }
+}
+
+inline truncateLog(entries, newLength) {
+    entries.length = newLength;
+    for (i : entries.length + 1 .. MAX_ENTRIES) {
+        entries.term[i] = 0; entries.joiner[i] = 0;
+        IF_LIST_CHANGES(entries.list[i] = 0)
+    }
 }
 
 inline findLastJoin(entries, lastIndex) {
@@ -110,12 +147,15 @@ inline respondTo(receiver) {
 #else
     findLastJoin(voter[receiver].log, voter[receiver].log.length);
 #endif
+    IF_LIST_CHANGES(earlierResponse = voter[receiver].response[id]);
     voter[receiver].response[id] =
-        (self.state != RESUMED -> self.state : (lastJoin == CURRENT_JOIN(id) -> ACTIVE : RECOVERING))
+        (self.state != RESUMED -> self.state : (lastJoin == CURRENT_JOIN(id) -> ACTIVE : RECOVERING));
+    IF_LIST_CHANGES(adjustResponse(receiver))
 }
 
 inline changeRole(newRole) {
     self.role = newRole;
+    IF_LIST_CHANGES(lateIds[id] = (newRole == LEADER -> lateIds[id] : 0));
     for (i : 0 .. VOTERS - 1) { self.response[i] = NO_RESPONSE }
     if
     :: newRole != FOLLOWER -> respondTo(id)
@@ -131,7 +171,7 @@ inline advanceTerm(newTerm) {
 }
 
 inline grantVote(candidate) {
-    voter[candidate].role == CANDIDATE && isAtLeastAsCurrent(voter[candidate].log, self.log) &&
+    voter[candidate].role == CANDIDATE && mayVote(id, candidate) && isAtLeastAsCurrent(voter[candidate].log, self.log) &&
         (voter[candidate].term > self.term || (voter[candidate].term == self.term && self.votedFor == NOBODY)) ->
     advanceTerm(voter[candidate].term);
     self.votedFor = candidate;
@@ -150,7 +190,9 @@ inline tryWinElection() {
     fi
 }
 
-inline appendEntry(newJoiner) {
+#define appendEntry(newJoiner) appendEntryWithList(newJoiner, getLastList(self.log))
+inline appendEntryWithList(newJoiner, entryList) {
+    IF_LIST_CHANGES(self.log.list[self.log.length + 1] = entryList);
     self.log.length++;
     getLastTerm(self.log) = self.term;
     self.log.joiner[self.log.length] = newJoiner;
@@ -185,15 +227,20 @@ inline activateIfJoined(commitIndex) {
 
 #define sent voter[leader].sentLog
 inline acceptAppend(leader) {
-    sent.length > 0 && getLastTerm(sent) >= self.term ->
+    sent.length > 0 && getLastTerm(sent) >= self.term && isRecipient(sent) ->
     advanceTerm(getLastTerm(sent));
     changeRole(FOLLOWER);
+#ifdef TRUNCATED_DISKS
+    backUpTruncatedChange(sent);
+#elif defined(BUG_LIST_SURVIVES_TRUNCATION)
+    truncatedList[id] = (getLastList(sent) == INITIAL_LIST -> getList(id) : 0);
+#endif
     if
     :: self.log.term[sent.length] != getLastTerm(sent) -> copyLog(sent, self.log)
     :: else
     fi;
     if
-    :: voter[leader].role == LEADER && voter[leader].term == self.term -> respondTo(leader)
+    :: voter[leader].role == LEADER && voter[leader].term == self.term && isVoterOf(id, leader) -> respondTo(leader)
     :: else
     fi;
     activateIfJoined(voter[leader].sentCommitIndex)
@@ -206,10 +253,13 @@ inline confirmTerm(leader) {
 #else
     self.state == DAMAGED &&
 #endif
-        voter[leader].role == LEADER && voter[leader].term >= self.term ->
+        voter[leader].role == LEADER && voter[leader].term >= self.term && isVoterOf(id, leader) ->
     advanceTerm(voter[leader].term);
     changeRole(FOLLOWER);
-    respondTo(leader)
+    respondTo(leader);
+#ifdef BUG_PROMOTION_OF_DAMAGED_LEARNER
+    voter[leader].response[id] = (isLate(leader) -> earlierResponse : DAMAGED)
+#endif
 }
 
 inline tryCommit() {
@@ -219,7 +269,9 @@ inline tryCommit() {
         for (i : 1 .. self.log.length) {
             if
             :: i <= committed.length -> assert(self.log.term[i] == committed.term[i])
-            :: else -> committed.length = i; committed.term[i] = self.log.term[i]; commitTerm[i] = self.term
+            :: else ->
+                committed.length = i; committed.term[i] = self.log.term[i]; commitTerm[i] = self.term;
+                IF_LIST_CHANGES(committed.list[i] = self.log.list[i]; committedIds = committedIds | self.log.list[i])
             fi
         }
         self.sentCommitIndex = self.log.length;
@@ -249,7 +301,8 @@ inline startProcess(newState) {
     self.isForced = false;
     bootstrapPending[id] = false;
     for (i : 0 .. VOTERS - 1) {
-        voter[i].votedFor = (voter[i].votedFor == id -> EARLIER_INCARNATION : voter[i].votedFor)
+        voter[i].votedFor = (voter[i].votedFor == id -> EARLIER_INCARNATION : voter[i].votedFor);
+        IF_LIST_CHANGES(lateIds[i] = lateIds[i] | ((voter[i].role != FOLLOWER) << id))
     }
     changeRole(FOLLOWER)
 }
@@ -275,23 +328,30 @@ inline stopMachine() {
 }
 
 inline countLosses() {
+    IF_LIST_CHANGES(raiseTolerance());
     lossCount = 0;
-    for (i : 0 .. VOTERS - 1) { lossCount = lossCount + (voter[i].hasLostData || i == id) }
+    for (i : 0 .. VOTERS - 1) {
+#ifdef BUG_REMOVAL_ENDS_LOSS
+        lossCount = lossCount + ((voter[i].hasLostData && contains(getLastList(committed), i)) || i == id)
+#else
+        lossCount = lossCount + (voter[i].hasLostData || i == id)
+#endif
+    }
 }
 
 /* A machine that was replaced cannot know it. Its disk matches its record, and is old. */
 inline tryResumeStoppedMachine() {
     countLosses();
     if
-    :: lossCount <= FAULTS ->
+    :: lossCount <= toleratedLossCount ->
         self.hasLostData = true;
         self.hasStoppedMachine = false;
         self.isMoved = false;
         self.term = self.stoppedTerm;
         self.votedFor = self.stoppedVotedFor;
         copyLog(self.stoppedLog, self.log);
-        self.stoppedTerm = 0; self.stoppedVotedFor = 0; self.stoppedLog.length = 0;
-        for (i : 1 .. MAX_ENTRIES) { self.stoppedLog.term[i] = 0; self.stoppedLog.joiner[i] = 0 }
+        self.stoppedTerm = 0; self.stoppedVotedFor = 0;
+        truncateLog(self.stoppedLog, 0);
         renameJoins(CURRENT_JOIN(id), OBSOLETE_JOIN(id));
         renameJoins(RECORDED_JOIN(id), CURRENT_JOIN(id));
         startProcess(RESUMED)
@@ -306,14 +366,13 @@ inline tryRestartWithLoss(keptLength, newState) {
 #ifdef ANY_NUMBER_OF_EMPTY_DISKS
     :: newState == DAMAGED ->
 #else
-    :: lossCount <= FAULTS ->
+    :: lossCount <= toleratedLossCount ->
 #endif
 #ifndef BUG_RESUME_ON_ANY_DISK
         stopMachine();
 #endif
         self.hasLostData = true;
-        self.log.length = keptLength;
-        for (i : self.log.length + 1 .. MAX_ENTRIES) { self.log.term[i] = 0; self.log.joiner[i] = 0 }
+        truncateLog(self.log, keptLength);
         self.term = getLastTerm(self.log);
         self.votedFor = NOBODY;
 #ifdef BUG_NO_DAMAGED_FLAG
@@ -327,7 +386,12 @@ inline tryRestartWithLoss(keptLength, newState) {
     fi
 }
 
-#define canRestart (restartCount < MAX_RESTARTS && id < RESTARTING_VOTERS)
+#define canRestart (restartCount < MAX_RESTARTS && id < RESTARTING_VOTERS && mayRestart)
+#ifdef ONLY_OLDEST_DISKS
+#define canRestartOnAnyDisk false
+#else
+#define canRestartOnAnyDisk canRestart
+#endif
 #define canAppend (self.role == LEADER && self.log.length < MAX_ENTRIES)
 #ifdef BUG_FORCE_OLD_DISK
 #define operatorTrustsDisk true
@@ -346,17 +410,21 @@ inline tryRestartWithLoss(keptLength, newState) {
 proctype runVoter(byte id) {
 end:
     do
-    :: d_step { self.term < MAX_TERM -> self.term++; self.votedFor = id; changeRole(CANDIDATE) }
+    :: d_step {
+        self.term < MAX_TERM && mayCampaign ->
+        IF_LIST_CHANGES(campaignCount++);
+        self.term++; self.votedFor = id; changeRole(CANDIDATE)
+    }
     :: d_step { self.role == CANDIDATE -> tryWinElection() }
-    :: d_step { canAppend -> appendEntry(0) }
+    :: d_step { canAppend && mayAppendCommand -> appendEntry(0) }
     :: d_step { canAppend && needsJoin(id) -> appendEntry(CURRENT_JOIN(id)) }
     :: d_step { self.role == LEADER && getLastTerm(self.log) == self.term -> tryCommit() }
     /* An intact disk, an old disk, and an empty disk. Rule 5: the damaged flag survives a restart. */
-    :: d_step { canRestart -> stopMachine(); startProcess((self.state == DAMAGED -> DAMAGED : RECOVERING)) }
+    :: d_step { canRestartOnAnyDisk -> stopMachine(); startProcess((self.state == DAMAGED -> DAMAGED : RECOVERING)) }
     :: d_step { canRestart -> tryRestartWithLoss(0, RECOVERING) }
-    :: d_step { canRestart && self.log.length > 0 -> tryRestartWithLoss(self.log.length, RECOVERING) }
-    :: d_step { canRestart && self.log.length > 1 -> tryRestartWithLoss(self.log.length - 1, RECOVERING) }
-    :: d_step { canRestart -> tryRestartWithLoss(0, DAMAGED) }
+    :: d_step { canRestartOnAnyDisk && self.log.length > 0 -> tryRestartWithLoss(self.log.length, RECOVERING) }
+    :: d_step { canRestartOnAnyDisk && self.log.length > 1 -> tryRestartWithLoss(self.log.length - 1, RECOVERING) }
+    :: d_step { canRestartOnAnyDisk -> tryRestartWithLoss(0, DAMAGED) }
 #ifdef RESUME
     /* Rule 10: a process restarts on its machine, or on one that was replaced, and may then learn of that. */
     :: d_step { canRestart && hasRecord -> startProcess(RESUMED) }
@@ -369,7 +437,26 @@ end:
     /* Rule 6: the bootstrap command reaches the voters one by one, and has no effect after a voter's first term. */
     :: d_step { bootstrapPending[id] && self.term == 0 -> bootstrapPending[id] = false; self.state = RECOVERING }
     /* Rule 7: the override reaches the voters one by one, and a voter with a moved disk refuses it. */
-    :: d_step { acceptsForce && operatorTrustsDisk -> self.state = ACTIVE; self.isForced = hasRecord }
+    :: d_step { acceptsForce && operatorTrustsDisk && mayForce -> self.state = ACTIVE; self.isForced = hasRecord }
+#ifdef INITIAL_VOTERS
+    /* A candidate skips a term under rule 12, or because it has seen that term. */
+    :: d_step {
+        self.term + 2 <= MAX_TERM && mayCampaign ->
+        campaignCount++;
+        self.term = self.term + 2; self.votedFor = id; changeRole(CANDIDATE)
+    }
+    :: d_step { mayClearDamagedFlag -> self.state = RECOVERING }
+    :: d_step { mayRetire -> retireVoter() }
+#ifdef TRUNCATED_DISKS
+    :: d_step { canRestart && self.stoppedLog.length > 0 -> tryRestoreBackup() }
+#endif
+#ifdef CHECK_AVAILABILITY
+    :: d_step { id == 0 && restartCount == 0 -> assertElectable() }
+#endif
+#ifdef BUG_LEADER_REMOVES_ITSELF
+    :: d_step { canAppend && mayChangeList && mayRemove(id) -> appendChange(1 << id, 0) }
+#endif
+#endif
     od
 }
 
@@ -380,7 +467,14 @@ end:
     :: d_step { grantVote(peer) }
     :: d_step { acceptAppend(peer) }
     :: d_step { confirmTerm(peer) }
-    :: d_step { canAppend && needsJoin(peer) -> appendEntry(CURRENT_JOIN(peer)) }
+    :: d_step { canAppend && needsJoin(peer) && isVoterOf(peer, id) -> appendEntry(CURRENT_JOIN(peer)) }
+#ifdef INITIAL_VOTERS
+    :: d_step { canAppend && mayChangeList && mayAdd(peer) -> tryAddVoter(peer) }
+    :: d_step { canAppend && mayChangeList && mayRemove(peer) -> appendChange(1 << peer, 0) }
+#ifdef BUG_REPLACEMENT_IN_ONE_ENTRY
+    :: d_step { canAppend && mayChangeList && mayAdd(peer) -> appendChange(3 << (peer - 1), CURRENT_JOIN(peer)) }
+#endif
+#endif
     od
 }
 
@@ -390,6 +484,8 @@ init {
         for (id : 0 .. VOTERS - 1) {
 #ifdef FROM_EMPTY_DISKS
             self.state = DAMAGED; bootstrapPending[id] = true;
+#elif defined(INITIAL_VOTERS)
+            initializeReplica();
 #else
             self.state = ACTIVE;
 #endif
