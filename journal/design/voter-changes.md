@@ -49,7 +49,8 @@ learner does.
 - t rises to f once the last change has committed, every voter is `ACTIVE` and has stored both that change and an entry of the
   leader's term, and every removed voter is retired.
 
-V8 restricts no step of the protocol. `status` should show t, and what keeps it below f. A replacement by V2 keeps t at 1 for
+V8 restricts no step of the protocol. `status` should show t, and what keeps it below f. A deposed leader can append a removal that its successor never sees, so
+`status` should derive t anew in each term. A replacement by V2 keeps t at 1 for
 3 voters and at 2 for 5.
 
 **V9. A removed voter is retired** once its removal has committed and it can never again exchange a message with any replica that
@@ -95,6 +96,7 @@ Voters are A, B, C and so on, and A leads.
    In general, t must be below the size of every earlier list. That is also why a list has at most 6 voters.
 3. **A truncated removal.** Of five voters, A appends the removal of E, which the next leader truncates. That leader commits on A, B and E. All five
    now have the list of five. B returns on an old disk, and A on one that holds the removal. All of {A, B, C, D} elect A.
+   A delayed append of the removal to an old disk has the same effect, and is the trace that Spin finds first.
 4. **A damaged learner.** D is added with its damaged flag set. Under rule 11 it confirms an entry without storing it, and then its vote
    counts as `ACTIVE`. With one old disk, a candidate that lacks the committed entry wins.
 5. **A removal that only its subject has.** A sends the removal of C only to C, and fails. C has the longest log, so it refuses B and D, and it
@@ -126,7 +128,7 @@ the counterexample. Rows marked * are in `model/check --large`.
 | V3 | `CONCURRENT_CHANGES` | A, D and E commit both additions; B and C elect | 15 |
 | V3 | `CHANGE_BEFORE_COMMIT_IN_TERM` | Leaders of two terms remove different voters, and the earlier one is elected again | 25,054 |
 | V4 | `PROMOTION_OF_ANY_INCARNATION` | D returns on an old disk and commits for a deposed leader | 318,989 |
-| V4 | `PROMOTION_OF_DAMAGED_LEARNER` * | 4 above | @DAMAGED@ |
+| V4 | `PROMOTION_OF_DAMAGED_LEARNER` * | 4 above | 9,813,674 |
 | V4 | `PROMOTION_AFTER_COMMIT` | After one failure nobody can be elected | 65 |
 | V5 | `VOTE_BY_OWN_LIST` | The same, because D has not seen its addition | 78 |
 | V6 | `APPEND_TO_REMOVED_VOTER` | 5 above | 765 |
@@ -137,7 +139,7 @@ the counterexample. Rows marked * are in `model/check --large`.
 | V8 | `TOLERANCE_IGNORES_TRUNCATED_CHANGE` | 3 above | 59,324 |
 | V9 | `TOLERANCE_RISES_BEFORE_RETIREMENT` | All five voters are current, then A and B are old, and the removed C has the list of three | 208,080 |
 | V10 | `LATE_INCARNATION_VOTES` | 1 above | 101,751 |
-| V10 | `LATE_INCARNATION_ACKNOWLEDGES` * | Three of five voters acknowledge a deposed leader's entry in turn, and it commits | @ACK@ |
+| V10 | `LATE_INCARNATION_ACKNOWLEDGES` * | Three of five voters acknowledge a deposed leader's entry in turn, and it commits | 7,659,732 |
 
 ## Searches that hold
 
@@ -166,10 +168,25 @@ The large set also ran to completion, but stores 64-bit hashes, so it is **not s
 
 | Voters | Entries | Restarts | Campaigns | Variant | States |
 | --- | --- | --- | --- | --- | --- |
-@LARGE@
+| 3, 1 learner | 2 | 2 | 1 | Resumption and `force-quorum` | 28,988,396 |
+| 3, 1 learner | 2 | 2 | 2 | Both campaigns in one term | 26,327,579 |
+| 3, 1 learner | 2 | 1 | 2 | | 23,236,871 |
+| 3, 1 learner | 2 | 1 | 2 | Narrowed; disks with a truncated change | 8,326,149 |
+| 3, 1 learner | 3 | 1 | 1 | | 12,677,780 |
+| 3, 1 learner | 2 | 3 | 1 | Any number of empty disks | 19,201,813 |
+| 3, a replacement | 3 | 1 | 2 | Narrowed | 6,072,963 |
+| 3, two replacements | 5 | 2 | 1 | Narrowed | 6,405,063 |
+| 3, 2 learners | 2 | 2 | 1 | | 9,391,556 |
+| 3 to 5 | 3 | 2 | 2 | Narrowed | 4,943,786 |
+| 4, 2 learners | 2 | 0 | 2 | | 15,086,136 |
+| 4 | 2 | 1 | 2 | Narrowed; disks with a truncated change | 16,389,408 |
+| 5, a replacement | 2 | 2 | 1 | Narrowed | 13,845,117 |
+| 5, fixed | 2 | 3 | 1 | Narrowed | 10,740,186 |
+| 5, fixed | 2 | 3 | 2 | Narrowed | 40,528,510 |
 
 The 19 searches of a fixed list have exactly their earlier state counts. The standard set takes 4.6 minutes of CPU time and at most
-1.1 GB in each of three processes. It took 3.7 minutes before; storing states without compression saved a third of each search's time.
+1.1 GB in each of three processes. It took 3.7 minutes before; storing states without compression saved a third of the time of the one search that I compared.
+The large set takes 34 minutes of CPU time.
 
 ## Not modelled
 
