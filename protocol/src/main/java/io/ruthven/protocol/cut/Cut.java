@@ -3,71 +3,80 @@ package io.ruthven.protocol.cut;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Attributes;
 import io.ruthven.protocol.command.ExchangeRate;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.command.SourceStatistics;
+import io.ruthven.protocol.slice.SliceRange;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A complete cut in memory. An instance exists only if every part matches the manifest and the parts' row counts add up
- * to the manifest's. Any number of threads may decode it. Decoders throw {@link MalformedDataException}.
+ * A cut of either format in memory. An instance exists only if every part matches the checksum and the row counts add up.
+ * Any number of threads may decode it. Decoders throw {@link MalformedDataException}.
+ *
+ * <p>It holds all slices unless some were requested by name; a cut of format 1 has one. Accounts, chunks and cursors cover
+ * the slices that it holds, in key order. Reading slice by slice is faster, because it needs no merge.
  */
 public final class Cut implements AutoCloseable {
-    private final CutManifest manifest;
-    private final List<CutPart> parts;
-    private final @Nullable PartPool pool;
-    private final CutHeader header;
-    private final AtomicBoolean closed = new AtomicBoolean();
+    private final CutBody body;
+    private final Runnable recycler;
+    private final AtomicBoolean closed;
+    private @Nullable MergedChunks mergedChunks;
 
-    /** Verifies {@code parts}, which {@link #close} returns to {@code pool}, if any. */
+    /** Verifies the {@code parts} of format 1, which {@link #close} returns to {@code pool}, if any. */
     public Cut(CutManifest manifest, List<CutPart> parts, @Nullable PartPool pool) {
-        this.manifest = manifest;
-        this.parts = List.copyOf(parts);
-        this.pool = pool;
-        verifyChecksums(manifest, parts);
-        header = CutHeader.decode(parts.get(CutHeader.PART_INDEX));
-        if (header.position() != manifest.getPosition()
-                || header.getEntryCount(CutSection.ROWS) != manifest.getRowCount()
-                || header.getPartCount() != parts.size()) {
-            throw new MalformedDataException("cut header and manifest differ in position, row count or part count");
-        }
-        for (CutSection section : CutSection.values()) {
-            int firstPartIndex = header.getFirstPartIndex(section);
-            int entryCount = header.getEntryCount(section);
-            for (int index = 0; index < section.countParts(entryCount); index++) {
-                section.readPrefix(
-                        parts.get(firstPartIndex + index).openReader(), section.countEntries(index, entryCount));
-            }
-        }
+        this(new ManifestBody(manifest, parts), pool);
     }
 
-    private static void verifyChecksums(CutManifest manifest, List<CutPart> parts) {
-        if (parts.size() != manifest.getPartCount()) {
-            throw new MalformedDataException("cut has " + parts.size() + " parts, expected " + manifest.getPartCount());
-        }
-        for (int index = 0; index < parts.size(); index++) {
-            if (!manifest.matchesPart(index, parts.get(index))) {
-                throw new MalformedDataException("cut part " + index + " does not match its checksum");
-            }
-        }
+    /** Does the same for format 2. {@code pieces} are the header, the reference data and each of {@code slices}. */
+    public Cut(CutRoot root, SliceRange slices, List<CutPiece> pieces, @Nullable PartPool pool) {
+        this(new PieceBody(root, slices, pieces), pool);
     }
 
+    private Cut(CutBody body, @Nullable PartPool pool) {
+        this(body, pool == null ? () -> {} : () -> body.listParts().forEach(pool::recyclePart), new AtomicBoolean());
+    }
+
+    private Cut(CutBody body, Runnable recycler, AtomicBoolean closed) {
+        this.body = body;
+        this.recycler = recycler;
+        this.closed = closed;
+    }
+
+    public int getFormatVersion() {
+        return body.getFormatVersion();
+    }
+
+    /** @throws IllegalStateException unless the cut has format 1 */
     public CutManifest getManifest() {
-        return manifest;
+        if (body instanceof ManifestBody manifestBody) {
+            return manifestBody.getManifest();
+        }
+        throw new IllegalStateException("cut " + getPosition() + " has format 2, which has no manifest");
     }
 
-    /** Returns a copy of one part, which stays valid after {@link #close}. */
+    /** @throws IllegalStateException unless the cut has format 2 */
+    public CutRoot getRoot() {
+        if (body instanceof PieceBody pieceBody) {
+            return pieceBody.getRoot();
+        }
+        throw new IllegalStateException("cut " + getPosition() + " has format 1, which has no root");
+    }
+
+    /** Returns a copy of one part, by its index in the file, which stays valid after {@link #close}. */
     public CutPart copyPart(int index) {
-        CutPart part = parts.get(index);
+        CutPart part = body.listParts().get(index);
         return new CutPart(
                 Arrays.copyOfRange(part.bytes(), part.offset(), part.offset() + part.length()),
                 0,
@@ -76,104 +85,238 @@ public final class Cut implements AutoCloseable {
     }
 
     public CutHeader getHeader() {
-        return header;
+        return body.getHeader();
     }
 
     public long getPosition() {
-        return manifest.getPosition();
+        return getHeader().position();
     }
 
+    /** Returns the row count of the whole cut, even if this instance holds only some slices. */
     public long getRowCount() {
-        return manifest.getRowCount();
+        return body.getRowCount();
     }
 
+    /** Returns the row count of {@link #getSlices}. */
+    public long getLocalRowCount() {
+        return getHeader().getEntryCount(CutSection.ROWS);
+    }
+
+    /** Returns the checksum of the whole cut, in lower-case hexadecimal. */
     public String getChecksum() {
-        return manifest.getChecksum();
+        return body.getChecksum();
+    }
+
+    /** Returns the number of bytes that {@link #writeTo} writes. */
+    public long getFileLength() {
+        return body.getFileLength();
+    }
+
+    /** Returns the slice count of the whole cut. */
+    public int getSliceCount() {
+        return body.getSliceCount();
+    }
+
+    /** Returns the slices that this instance holds. */
+    public SliceRange getSlices() {
+        return body.getSlices();
+    }
+
+    public boolean hasAllSlices() {
+        return getSlices().getCount() == getSliceCount();
+    }
+
+    /** @throws IllegalArgumentException naming {@code operation}, unless {@link #hasAllSlices} */
+    public void requireAllSlices(String operation) {
+        if (!hasAllSlices()) {
+            throw new IllegalArgumentException(operation + " needs a whole cut, but " + describeSlices());
+        }
+    }
+
+    String describeSlices() {
+        return "cut " + getPosition() + " holds only slices " + getSlices() + " of " + getSliceCount();
+    }
+
+    /** Returns a view of some of this instance's slices. Closing either closes both. */
+    public Cut selectSlices(SliceRange slices) {
+        requireSlices(slices);
+        return slices.equals(getSlices()) ? this : new Cut(body.selectSlices(slices), recycler, closed);
     }
 
     public List<SourceStatistics> decodeSources() {
-        return decodeSection(CutSection.SOURCES, SourceStatistics::decode);
+        return decodeSection(PieceSection.SOURCES, 0, SourceStatistics::decode);
+    }
+
+    /** Returns the names to which attributes refer; none in format 1. */
+    public List<AttributeName> decodeAttributeNames() {
+        return decodeSection(PieceSection.ATTRIBUTE_NAMES, 0, AttributeName::decode);
     }
 
     public List<Instrument> decodeInstruments() {
-        return decodeSection(CutSection.INSTRUMENTS, Instrument::decode);
+        return decodeSection(PieceSection.INSTRUMENTS, 0, reader -> readInstrument(reader).instrument());
+    }
+
+    /** Returns the instruments with their attributes, of which format 1 has none. */
+    public List<InstrumentEntry> decodeInstrumentEntries() {
+        return decodeSection(PieceSection.INSTRUMENTS, 0, this::readInstrument);
     }
 
     public List<Account> decodeAccounts() {
-        return decodeSection(CutSection.ACCOUNTS, Account::decode);
+        return mergeAccounts(AccountEntry::account, Account::id);
+    }
+
+    /** Returns the accounts with their attributes, of which format 1 has none. */
+    public List<AccountEntry> decodeAccountEntries() {
+        return mergeAccounts(Function.identity(), AccountEntry::getId);
+    }
+
+    public List<AccountEntry> decodeSliceAccounts(int slice) {
+        requireSlices(new SliceRange(slice, slice));
+        return decodeSection(PieceSection.ACCOUNTS, slice, reader -> readAccount(reader, slice));
     }
 
     public List<Mark> decodeMarks() {
-        return decodeSection(CutSection.MARKS, Mark::decode);
+        return decodeSection(PieceSection.MARKS, 0, Mark::decode);
     }
 
     /** Passes the marks to {@code consumer} in order, without holding them all in memory. */
     public void forEachMark(Consumer<Mark> consumer) {
-        forEachEntry(CutSection.MARKS, Mark::decode, consumer);
+        forEachEntry(PieceSection.MARKS, 0, Mark::decode, consumer);
     }
 
     public List<ExchangeRate> decodeExchangeRates() {
-        return decodeSection(CutSection.EXCHANGE_RATES, ExchangeRate::decode);
+        return decodeSection(PieceSection.EXCHANGE_RATES, 0, ExchangeRate::decode);
     }
 
+    /** @throws IllegalStateException if the cut has format 1, which does not record the splits in force */
+    public List<SplitEntry> decodeSplits() {
+        if (body instanceof ManifestBody) {
+            throw new IllegalStateException("cut " + getPosition() + " has format 1, which lists no splits");
+        }
+        return decodeSection(PieceSection.SPLITS, 0, SplitEntry::decode);
+    }
+
+    /** Returns the number of chunks, all of which but the last have {@link RowCodec#CHUNK_ROW_COUNT} rows. */
     public int getChunkCount() {
-        return header.countParts(CutSection.ROWS);
+        return getHeader().countParts(CutSection.ROWS);
     }
 
-    /** Replaces the contents of {@code rows} with one chunk. An account's rows may continue in the next chunk. */
+    /**
+     * Replaces the contents of {@code rows} with one chunk. An account's rows may continue in the next chunk. With several
+     * slices, the first calls together take one pass over all rows.
+     */
     public void decodeChunk(int chunkIndex, RowBatch rows) {
-        ByteReader reader = openPart(CutSection.ROWS, chunkIndex);
-        RowCodec.decodeRows(reader, countEntries(CutSection.ROWS, chunkIndex), rows);
+        if (getSlices().getCount() == 1) {
+            decodeSliceChunk(getSlices().first(), chunkIndex, rows);
+        } else {
+            getMergedChunks().decodeChunk(chunkIndex, rows);
+        }
+    }
+
+    public int getSliceChunkCount(int slice) {
+        return listChunks(slice).size();
+    }
+
+    /** Does {@link #decodeChunk} for the rows of one slice. */
+    public void decodeSliceChunk(int slice, int chunkIndex, RowBatch rows) {
+        requireOpen();
+        CutPart chunk = listChunks(slice).get(chunkIndex);
+        ByteReader reader = chunk.openEntries();
+        RowCodec.decodeRows(reader, chunk.getEntryCount(), rows);
         reader.requireEnd();
     }
 
     /** Returns a cursor before the first row. */
     public RowCursor openCursor() {
-        return new RowCursor(this);
+        if (getSlices().getCount() == 1) {
+            return openSliceCursor(getSlices().first());
+        }
+        requireOpen();
+        SliceMerger merger = new SliceMerger(body, getSlices());
+        merger.seekAccount(0);
+        return new RowCursor(this, getChunkCount(), (rows, chunkIndex) -> {
+            requireOpen();
+            merger.readRows(rows, RowCodec.CHUNK_ROW_COUNT, SliceReader.END_ACCOUNT);
+        });
+    }
+
+    /** Returns a cursor before the first row of one slice. */
+    public RowCursor openSliceCursor(int slice) {
+        return new RowCursor(
+                this, getSliceChunkCount(slice), (rows, chunkIndex) -> decodeSliceChunk(slice, chunkIndex, rows));
     }
 
     /** Writes the canonical cut file. */
     public void writeTo(OutputStream output) throws IOException {
         requireOpen();
-        output.write(manifest.getBytes());
-        for (CutPart part : parts) {
-            output.write(part.bytes(), part.offset(), part.length());
-        }
+        body.writeTo(output);
     }
 
     /** Lets the next download reuse this cut's memory. Without this call the memory is garbage-collected. */
     @Override
     public void close() {
-        if (closed.compareAndSet(false, true) && pool != null) {
-            parts.forEach(pool::recyclePart);
+        if (closed.compareAndSet(false, true)) {
+            recycler.run();
         }
     }
 
-    private <T> List<T> decodeSection(CutSection section, Function<ByteReader, T> decoder) {
+    private synchronized MergedChunks getMergedChunks() {
+        requireOpen();
+        if (mergedChunks == null) {
+            mergedChunks = new MergedChunks(body);
+        }
+        return mergedChunks;
+    }
+
+    private List<CutPart> listChunks(int slice) {
+        requireSlices(new SliceRange(slice, slice));
+        return body.listParts(PieceSection.ROWS, slice);
+    }
+
+    private <T> List<T> mergeAccounts(Function<AccountEntry, T> converter, ToIntFunction<T> idGetter) {
+        List<T> accounts = new ArrayList<>();
+        for (int slice = getSlices().first(); slice <= getSlices().last(); slice++) {
+            decodeSliceAccounts(slice).forEach(entry -> accounts.add(converter.apply(entry)));
+        }
+        accounts.sort(Comparator.comparingInt(idGetter)); // Merges the ascending runs.
+        return accounts;
+    }
+
+    private InstrumentEntry readInstrument(ByteReader reader) {
+        return body instanceof PieceBody
+                ? InstrumentEntry.decode(reader)
+                : new InstrumentEntry(Instrument.decode(reader), Attributes.NONE);
+    }
+
+    private AccountEntry readAccount(ByteReader reader, int slice) {
+        AccountEntry entry = body instanceof PieceBody
+                ? AccountEntry.decode(reader)
+                : new AccountEntry(Account.decode(reader), Attributes.NONE);
+        SliceReader.checkSlice(entry.getId(), slice, getSliceCount());
+        return entry;
+    }
+
+    private <T> List<T> decodeSection(PieceSection section, int slice, Function<ByteReader, T> decoder) {
         List<T> entries = new ArrayList<>();
-        forEachEntry(section, decoder, entries::add);
+        forEachEntry(section, slice, decoder, entries::add);
         return entries;
     }
 
-    private <T> void forEachEntry(CutSection section, Function<ByteReader, T> decoder, Consumer<T> consumer) {
-        for (int index = 0; index < header.countParts(section); index++) {
-            ByteReader reader = openPart(section, index);
-            for (int remaining = countEntries(section, index); remaining > 0; remaining--) {
+    private <T> void forEachEntry(PieceSection section, int slice, Function<ByteReader, T> decoder, Consumer<T> consumer) {
+        for (CutPart part : body.listParts(section, slice)) {
+            requireOpen();
+            ByteReader reader = part.openEntries();
+            for (int remaining = part.getEntryCount(); remaining > 0; remaining--) {
                 consumer.accept(decoder.apply(reader));
             }
             reader.requireEnd();
         }
     }
 
-    private ByteReader openPart(CutSection section, int index) {
-        requireOpen();
-        ByteReader reader = parts.get(header.getFirstPartIndex(section) + index).openReader();
-        section.readPrefix(reader, countEntries(section, index));
-        return reader;
-    }
-
-    private int countEntries(CutSection section, int index) {
-        return section.countEntries(index, header.getEntryCount(section));
+    private void requireSlices(SliceRange slices) {
+        if (!getSlices().containsSlice(slices.first()) || !getSlices().containsSlice(slices.last())) {
+            throw new IllegalArgumentException("slices " + slices + " are not available: " + describeSlices());
+        }
     }
 
     private void requireOpen() {

@@ -1,7 +1,11 @@
 package io.ruthven.protocol.cut;
 
 import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.Bytes;
 import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.Sha256;
+import io.ruthven.protocol.slice.PieceHash;
+import io.ruthven.protocol.slice.SliceRange;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,43 +16,149 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Reads a cut file and verifies every byte. Any mismatch is a {@link MalformedDataException}. */
+/** Reads a cut file of either format and verifies every byte. Any mismatch is a {@link MalformedDataException}. */
 public final class CutFile {
+    /** The magic number, the version and the slices of format 2. */
+    private static final int PIECE_PREFIX_BYTES = 16;
+
+    /** Allows for a slice of 2^31 rows. */
+    private static final int MAX_PIECE_PART_COUNT = 1 << 20;
+
     private CutFile() {}
 
+    /** Reads a whole cut, and refuses a file that holds only some slices. */
     public static Cut readCut(Path file) throws IOException {
+        return readFile(file, true);
+    }
+
+    /** Reads a file that holds any slices of a cut; see {@link Cut#getSlices}. */
+    public static Cut readSlices(Path file) throws IOException {
+        return readFile(file, false);
+    }
+
+    /** Does {@link #readCut(Path)} for all of {@code input}. */
+    public static Cut readCut(InputStream input) throws IOException {
+        Cut cut = readSlices(input);
+        if (!cut.hasAllSlices()) {
+            throw new MalformedDataException("expected a whole cut, but " + cut.describeSlices());
+        }
+        return cut;
+    }
+
+    /** Reads {@code input} to its end. Parts are hashed on the common pool while the next ones are read. */
+    public static Cut readSlices(InputStream input) throws IOException {
+        byte[] prefix = input.readNBytes(PIECE_PREFIX_BYTES);
+        ByteReader reader = new ByteReader(prefix);
+        if (prefix.length < PIECE_PREFIX_BYTES
+                || !Arrays.equals(reader.readRaw(CutManifest.MAGIC.length), CutManifest.MAGIC)
+                || reader.readInt() != CutRoot.FORMAT_VERSION) {
+            return readManifestCut(prefix, input);
+        }
+        int firstSlice = reader.readUnsignedShort();
+        int lastSlice = reader.readUnsignedShort();
+        CutRoot root = readRoot(input);
+        if (firstSlice > lastSlice || lastSlice >= root.slices().size()) {
+            throw new MalformedDataException("cut file names slices " + firstSlice + "-" + lastSlice + ", but the cut has "
+                    + root.slices().size());
+        }
+        return readPieces(input, root, new SliceRange(firstSlice, lastSlice));
+    }
+
+    private static Cut readFile(Path file, boolean needsAllSlices) throws IOException {
         if (Files.isDirectory(file)) {
             throw new FileNotFoundException(file + " is a directory; expected a cut file");
         }
         try (InputStream input = Files.newInputStream(file)) {
-            return readCut(input);
+            return needsAllSlices ? readCut(input) : readSlices(input);
         } catch (MalformedDataException e) {
             throw new MalformedDataException(file + ": " + e.getMessage());
         }
     }
 
-    /** Reads {@code input} to its end. Parts are hashed on the common pool while the next ones are read. */
-    public static Cut readCut(InputStream input) throws IOException {
-        CutManifest manifest = readManifest(input);
+    private static Cut readManifestCut(byte[] start, InputStream input) throws IOException {
+        byte[] prefix = extendBytes(start, CutManifest.PREFIX_BYTES, input);
+        byte[] bytes = extendBytes(prefix, CutManifest.readLength(new ByteReader(prefix)), input);
+        CutManifest manifest = CutManifest.decode(bytes, 0, bytes.length);
+        String expectation = "; expected " + manifest.getFileLength() + " bytes";
         List<CompletableFuture<CutPart>> parts = new ArrayList<>();
         for (int index = 0; index < manifest.getPartCount(); index++) {
-            byte[] bytes = new byte[manifest.getPartLength(index)];
-            if (input.readNBytes(bytes, 0, bytes.length) < bytes.length) {
-                throw new MalformedDataException(
-                        "cut is truncated in part " + index + "; expected " + manifest.getFileLength() + " bytes");
-            }
-            parts.add(CompletableFuture.supplyAsync(() -> CutPart.of(bytes)));
+            parts.add(readPart(input, manifest.getPartLength(index), "part " + index + expectation));
         }
         if (input.read() >= 0) {
             throw new MalformedDataException("cut is longer than the expected " + manifest.getFileLength() + " bytes");
         }
-        return new Cut(manifest, parts.stream().map(CompletableFuture::join).toList(), null);
+        return new Cut(manifest, joinParts(parts), null);
     }
 
-    private static CutManifest readManifest(InputStream input) throws IOException {
-        byte[] prefix = input.readNBytes(CutManifest.PREFIX_BYTES);
-        byte[] bytes = Arrays.copyOf(prefix, CutManifest.readLength(new ByteReader(prefix)));
-        int length = prefix.length + input.readNBytes(bytes, prefix.length, bytes.length - prefix.length);
-        return CutManifest.decode(bytes, 0, length);
+    private static CutRoot readRoot(InputStream input) throws IOException {
+        byte[] prefix = readBytes(input, CutRoot.PREFIX_BYTES, "its root");
+        byte[] bytes = extendBytes(prefix, CutRoot.readLength(new ByteReader(prefix)), input);
+        byte[] checksum = readBytes(input, Sha256.DIGEST_BYTES, "its root");
+        if (!Arrays.equals(checksum, Sha256.computeDigest(bytes, 0, bytes.length))) {
+            throw new MalformedDataException("cut root does not match its checksum");
+        }
+        return CutRoot.decode(new ByteReader(bytes));
+    }
+
+    private static Cut readPieces(InputStream input, CutRoot root, SliceRange slices) throws IOException {
+        List<List<CompletableFuture<CutPart>>> pieces = new ArrayList<>();
+        for (int pieceIndex : CutRoot.listPieceIndexes(slices)) {
+            String name = CutRoot.describePiece(pieceIndex);
+            byte[] manifest = readPieceManifest(input, name, root.getPieceHash(pieceIndex));
+            List<CompletableFuture<CutPart>> parts = new ArrayList<>();
+            for (int offset = Integer.BYTES; offset < manifest.length; offset += CutPiece.MANIFEST_ENTRY_BYTES) {
+                parts.add(readPart(input, Bytes.getInt(manifest, offset), name));
+            }
+            pieces.add(parts);
+        }
+        if (input.read() >= 0) {
+            throw new MalformedDataException("cut has bytes after slice " + slices.last());
+        }
+        return new Cut(root, slices, pieces.stream().map(parts -> new CutPiece(joinParts(parts))).toList(), null);
+    }
+
+    private static byte[] readPieceManifest(InputStream input, String name, PieceHash expectedHash) throws IOException {
+        byte[] prefix = readBytes(input, Integer.BYTES, name);
+        int partCount = Bytes.getInt(prefix, 0);
+        if (partCount < 0 || partCount > MAX_PIECE_PART_COUNT) {
+            throw new MalformedDataException(name + " has " + partCount + " parts, expected 0 to " + MAX_PIECE_PART_COUNT);
+        }
+        int length = prefix.length + partCount * CutPiece.MANIFEST_ENTRY_BYTES;
+        byte[] manifest = extendBytes(prefix, length, input);
+        if (manifest.length < length) {
+            throw new MalformedDataException("cut is truncated in " + name);
+        }
+        if (!PieceHash.ofDigest(Sha256.computeDigest(manifest, 0, length)).equals(expectedHash)) {
+            throw new MalformedDataException("the manifest of " + name + " does not match its hash in the cut's root");
+        }
+        return manifest;
+    }
+
+    private static CompletableFuture<CutPart> readPart(InputStream input, int length, String location) throws IOException {
+        if (length < 0 || length > CutPart.MAX_BYTES) {
+            throw new MalformedDataException("a part of " + location + " exceeds " + CutPart.MAX_BYTES + " bytes");
+        }
+        byte[] bytes = readBytes(input, length, location);
+        return CompletableFuture.supplyAsync(() -> CutPart.of(bytes));
+    }
+
+    private static List<CutPart> joinParts(List<CompletableFuture<CutPart>> parts) {
+        return parts.stream().map(CompletableFuture::join).toList();
+    }
+
+    private static byte[] readBytes(InputStream input, int length, String location) throws IOException {
+        byte[] bytes = new byte[length];
+        if (input.readNBytes(bytes, 0, length) < length) {
+            throw new MalformedDataException("cut is truncated in " + location);
+        }
+        return bytes;
+    }
+
+    /** Returns {@code prefix} and the following bytes: {@code length} in all, or fewer if {@code input} ends. */
+    private static byte[] extendBytes(byte[] prefix, int length, InputStream input) throws IOException {
+        byte[] rest = input.readNBytes(length - prefix.length);
+        byte[] bytes = Arrays.copyOf(prefix, prefix.length + rest.length);
+        System.arraycopy(rest, 0, bytes, prefix.length, rest.length);
+        return bytes;
     }
 }

@@ -20,7 +20,7 @@ public final class CutManifest {
     /** Keeps the manifest within one frame, and allows for over 400 million rows. */
     private static final int MAX_PART_COUNT = 29_000;
 
-    private static final byte[] MAGIC = "RUTHVCUT".getBytes(StandardCharsets.US_ASCII);
+    static final byte[] MAGIC = "RUTHVCUT".getBytes(StandardCharsets.US_ASCII);
     private static final int POSITION_OFFSET = 16;
     private static final int ROW_COUNT_OFFSET = 24;
     private static final int ENTRY_BYTES = Integer.BYTES + Sha256.DIGEST_BYTES;
@@ -72,7 +72,7 @@ public final class CutManifest {
         int version = reader.readInt();
         if (version != CreateCut.FORMAT_VERSION) {
             throw new MalformedDataException("cut format version " + version
-                    + " is not supported; this release reads version " + CreateCut.FORMAT_VERSION);
+                    + " is not supported; this release reads versions 1 and 2");
         }
         int partCount = reader.readInt();
         checkPartCount(partCount);

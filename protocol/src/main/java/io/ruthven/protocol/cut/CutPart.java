@@ -1,6 +1,7 @@
 package io.ruthven.protocol.cut;
 
 import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.Bytes;
 import io.ruthven.protocol.Sha256;
 
 /** The unit of rendering, transfer and verification: a range of an array, and its SHA-256. */
@@ -9,6 +10,16 @@ public record CutPart(byte[] bytes, int offset, int length, byte[] digest) {
 
     public static CutPart of(byte[] bytes) {
         return new CutPart(bytes, 0, bytes.length, Sha256.computeDigest(bytes, 0, bytes.length));
+    }
+
+    /** Returns the entry count of a part whose prefix has been verified. */
+    int getEntryCount() {
+        return Bytes.getInt(bytes, offset + Integer.BYTES);
+    }
+
+    /** Returns a reader after the section code and the entry count. */
+    ByteReader openEntries() {
+        return new ByteReader(bytes, offset + PieceSection.PREFIX_BYTES, length - PieceSection.PREFIX_BYTES);
     }
 
     ByteReader openReader() {

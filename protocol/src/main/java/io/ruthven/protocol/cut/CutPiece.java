@@ -8,6 +8,8 @@ import java.util.List;
 
 /** The header, the reference data or one slice of a cut of format 2. */
 public record CutPiece(List<CutPart> parts) {
+    static final int MANIFEST_ENTRY_BYTES = Integer.BYTES + Sha256.DIGEST_BYTES;
+
     private static final int BOUNDARY_SHIFT = 53;
 
     public CutPiece {
@@ -26,6 +28,11 @@ public record CutPiece(List<CutPart> parts) {
             writer.writeInt(part.length()).writeRaw(part.digest(), 0, Sha256.DIGEST_BYTES);
         }
         return writer.toByteArray();
+    }
+
+    /** Returns the length of the manifest and the parts. */
+    public long getLength() {
+        return Integer.BYTES + parts.stream().mapToLong(part -> MANIFEST_ENTRY_BYTES + part.length()).sum();
     }
 
     public PieceHash computeHash() {

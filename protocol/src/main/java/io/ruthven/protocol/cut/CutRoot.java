@@ -6,9 +6,11 @@ import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.Sha256;
 import io.ruthven.protocol.slice.PieceHash;
 import io.ruthven.protocol.slice.SlicePiece;
+import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.protocol.slice.Slices;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The hashes of all pieces of a cut of format 2. The SHA-256 of its encoding is the cut's checksum. */
 public record CutRoot(long position, PieceHash headerHash, PieceHash referenceHash, List<SlicePiece> slices) {
@@ -19,6 +21,11 @@ public record CutRoot(long position, PieceHash headerHash, PieceHash referenceHa
     /** The index of a slice's piece is this plus the slice. */
     public static final int FIRST_SLICE_PIECE = 2;
 
+    /** The length of the fields that determine the length of the root. */
+    static final int PREFIX_BYTES = 2 * Long.BYTES + Integer.BYTES;
+
+    private static final int SLICE_BYTES = 1 + Sha256.DIGEST_BYTES + 3 * Long.BYTES;
+
     public CutRoot {
         slices = List.copyOf(slices);
         checkSliceCount(slices.size());
@@ -28,6 +35,23 @@ public record CutRoot(long position, PieceHash headerHash, PieceHash referenceHa
                         "cut root has slice " + slices.get(slice).slice() + " at index " + slice);
             }
         }
+    }
+
+    /** Names a piece in a message. */
+    public static String describePiece(int pieceIndex) {
+        return switch (pieceIndex) {
+            case HEADER_PIECE -> "the header piece";
+            case REFERENCE_PIECE -> "the reference piece";
+            default -> "slice " + (pieceIndex - FIRST_SLICE_PIECE);
+        };
+    }
+
+    /** Returns the pieces that a cut of {@code range} holds, in file order. */
+    public static List<Integer> listPieceIndexes(SliceRange range) {
+        return IntStream.rangeClosed(0, FIRST_SLICE_PIECE + range.last())
+                .filter(index -> index < FIRST_SLICE_PIECE || range.containsSlice(index - FIRST_SLICE_PIECE))
+                .boxed()
+                .toList();
     }
 
     public long getRowCount() {
@@ -73,6 +97,13 @@ public record CutRoot(long position, PieceHash headerHash, PieceHash referenceHa
                     "cut root has row count " + rowCount + ", but its slices have " + root.getRowCount());
         }
         return root;
+    }
+
+    static int readLength(ByteReader reader) {
+        reader.skip(2 * Long.BYTES);
+        int sliceCount = reader.readInt();
+        checkSliceCount(sliceCount);
+        return PREFIX_BYTES + 2 * Sha256.DIGEST_BYTES + sliceCount * SLICE_BYTES;
     }
 
     private static void checkSliceCount(int sliceCount) {

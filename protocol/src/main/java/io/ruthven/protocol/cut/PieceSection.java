@@ -1,7 +1,9 @@
 package io.ruthven.protocol.cut;
 
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.Attributes;
+import org.jspecify.annotations.Nullable;
 
 /** The sections of a cut of format 2, in file order. {@link SectionWriter} divides their entries into parts. */
 public enum PieceSection {
@@ -26,6 +28,34 @@ public enum PieceSection {
         this.code = code;
         this.pieceIndex = pieceIndex;
         this.entriesPerPart = entriesPerPart;
+    }
+
+    static PieceSection fromCode(int code) {
+        for (PieceSection section : values()) {
+            if (section.code == code) {
+                return section;
+            }
+        }
+        throw new MalformedDataException("cut has a part of the unknown section " + code);
+    }
+
+    /** Returns the section of format 1 that lists the same things, if any. */
+    @Nullable
+    CutSection findCounterpart() {
+        return switch (this) {
+            case SOURCES -> CutSection.SOURCES;
+            case INSTRUMENTS -> CutSection.INSTRUMENTS;
+            case MARKS -> CutSection.MARKS;
+            case EXCHANGE_RATES -> CutSection.EXCHANGE_RATES;
+            case ACCOUNTS -> CutSection.ACCOUNTS;
+            case ROWS -> CutSection.ROWS;
+            case HEADER, ATTRIBUTE_NAMES, SPLITS -> null;
+        };
+    }
+
+    /** Returns the index of the section's piece, or of the first if it is in every slice. */
+    int getPieceIndex() {
+        return pieceIndex;
     }
 
     public int getCode() {

@@ -38,7 +38,7 @@ public final class RowCodec {
         }
     }
 
-    private static long decodeRow(ByteReader reader, int descriptor, long previousKey, RowBatch rows) {
+    static long decodeRow(ByteReader reader, int descriptor, long previousKey, RowBatch rows) {
         int accountLength = RowFormat.getAccountLength(descriptor);
         int startsAccount = accountLength / Integer.BYTES;
         int fieldsLength = RowFormat.getFieldsLength(descriptor);

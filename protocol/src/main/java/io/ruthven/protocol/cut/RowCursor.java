@@ -7,31 +7,37 @@ import io.ruthven.protocol.number.Int128;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.ObjIntConsumer;
 
-/** Iterates over all rows of a {@link Cut} in key order, on one thread. */
+/** Iterates over the rows of a {@link Cut}, or of one slice, in key order, on one thread. */
 public final class RowCursor {
     /** The key after the last row. It is above every row's key, which simplifies merging. */
     public static final long END_KEY = Long.MAX_VALUE;
 
     private final Cut cut;
+    private final int chunkCount;
+    private final ObjIntConsumer<RowBatch> chunkDecoder;
     private final RowBatch rows = new RowBatch();
     private int nextChunkIndex;
     private int row = -1;
     private long key;
     private final Map<Integer, Instrument> instruments = new HashMap<>();
 
-    RowCursor(Cut cut) {
+    /** {@code chunkDecoder} is called for each chunk index in turn. */
+    RowCursor(Cut cut, int chunkCount, ObjIntConsumer<RowBatch> chunkDecoder) {
         this.cut = cut;
+this.chunkCount = chunkCount;
+this.chunkDecoder = chunkDecoder;
     }
 
     /** Moves to the next row and returns whether there is one. */
     public boolean advance() {
         if (row + 1 == rows.getRowCount()) {
-            if (nextChunkIndex == cut.getChunkCount()) {
+            if (nextChunkIndex == chunkCount) {
                 key = END_KEY;
                 return false;
             }
-            cut.decodeChunk(nextChunkIndex++, rows);
+            chunkDecoder.accept(rows, nextChunkIndex++);
             row = -1;
             if (rows.getKey(0) <= key) {
                 throw new MalformedDataException("chunk " + (nextChunkIndex - 1) + " is not in ascending key order");

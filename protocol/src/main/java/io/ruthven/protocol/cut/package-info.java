@@ -1,4 +1,4 @@
-/** The canonical cut format of {@code docs/cut-format.md}: its encoders and its verifying reader. Owns no thread. */
+/** The cut formats of {@code docs/cut-format.md} and {@code docs/cut-format-2.md}: encoders and a verifying reader. Owns no thread. */
 @NullMarked
 package io.ruthven.protocol.cut;
 
