@@ -153,7 +153,8 @@ public final class Cut implements AutoCloseable {
     }
 
     public List<Instrument> decodeInstruments() {
-        return decodeSection(PieceSection.INSTRUMENTS, 0, reader -> readInstrument(reader).instrument());
+        return decodeSection(
+                PieceSection.INSTRUMENTS, 0, reader -> readInstrument(reader).instrument());
     }
 
     /** Returns the instruments with their attributes, of which format 1 has none. */
@@ -302,7 +303,8 @@ public final class Cut implements AutoCloseable {
         return entries;
     }
 
-    private <T> void forEachEntry(PieceSection section, int slice, Function<ByteReader, T> decoder, Consumer<T> consumer) {
+    private <T> void forEachEntry(
+            PieceSection section, int slice, Function<ByteReader, T> decoder, Consumer<T> consumer) {
         for (CutPart part : body.listParts(section, slice)) {
             requireOpen();
             ByteReader reader = part.openEntries();

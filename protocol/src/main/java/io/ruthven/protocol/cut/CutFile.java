@@ -58,8 +58,8 @@ public final class CutFile {
         int lastSlice = reader.readUnsignedShort();
         CutRoot root = readRoot(input);
         if (firstSlice > lastSlice || lastSlice >= root.slices().size()) {
-            throw new MalformedDataException("cut file names slices " + firstSlice + "-" + lastSlice + ", but the cut has "
-                    + root.slices().size());
+            throw new MalformedDataException("cut file names slices " + firstSlice + "-" + lastSlice
+                    + ", but the cut has " + root.slices().size());
         }
         return readPieces(input, root, new SliceRange(firstSlice, lastSlice));
     }
@@ -93,11 +93,7 @@ public final class CutFile {
     private static CutRoot readRoot(InputStream input) throws IOException {
         byte[] prefix = readBytes(input, CutRoot.PREFIX_BYTES, "its root");
         byte[] bytes = extendBytes(prefix, CutRoot.readLength(new ByteReader(prefix)), input);
-        byte[] checksum = readBytes(input, Sha256.DIGEST_BYTES, "its root");
-        if (!Arrays.equals(checksum, Sha256.computeDigest(bytes, 0, bytes.length))) {
-            throw new MalformedDataException("cut root does not match its checksum");
-        }
-        return CutRoot.decode(new ByteReader(bytes));
+        return CutRoot.fromChecksummedBytes(bytes, 0, bytes.length);
     }
 
     private static Cut readPieces(InputStream input, CutRoot root, SliceRange slices) throws IOException {
@@ -114,14 +110,19 @@ public final class CutFile {
         if (input.read() >= 0) {
             throw new MalformedDataException("cut has bytes after slice " + slices.last());
         }
-        return new Cut(root, slices, pieces.stream().map(parts -> new CutPiece(joinParts(parts))).toList(), null);
+        return new Cut(
+                root,
+                slices,
+                pieces.stream().map(parts -> new CutPiece(joinParts(parts))).toList(),
+                null);
     }
 
     private static byte[] readPieceManifest(InputStream input, String name, PieceHash expectedHash) throws IOException {
         byte[] prefix = readBytes(input, Integer.BYTES, name);
         int partCount = Bytes.getInt(prefix, 0);
         if (partCount < 0 || partCount > MAX_PIECE_PART_COUNT) {
-            throw new MalformedDataException(name + " has " + partCount + " parts, expected 0 to " + MAX_PIECE_PART_COUNT);
+            throw new MalformedDataException(
+                    name + " has " + partCount + " parts, expected 0 to " + MAX_PIECE_PART_COUNT);
         }
         int length = prefix.length + partCount * CutPiece.MANIFEST_ENTRY_BYTES;
         byte[] manifest = extendBytes(prefix, length, input);
@@ -134,7 +135,8 @@ public final class CutFile {
         return manifest;
     }
 
-    private static CompletableFuture<CutPart> readPart(InputStream input, int length, String location) throws IOException {
+    private static CompletableFuture<CutPart> readPart(InputStream input, int length, String location)
+            throws IOException {
         if (length < 0 || length > CutPart.MAX_BYTES) {
             throw new MalformedDataException("a part of " + location + " exceeds " + CutPart.MAX_BYTES + " bytes");
         }

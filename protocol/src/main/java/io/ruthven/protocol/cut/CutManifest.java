@@ -71,8 +71,8 @@ public final class CutManifest {
         }
         int version = reader.readInt();
         if (version != CreateCut.FORMAT_VERSION) {
-            throw new MalformedDataException("cut format version " + version
-                    + " is not supported; this release reads versions 1 and 2");
+            throw new MalformedDataException(
+                    "cut format version " + version + " is not supported; this release reads versions 1 and 2");
         }
         int partCount = reader.readInt();
         checkPartCount(partCount);

@@ -32,7 +32,10 @@ public record CutPiece(List<CutPart> parts) {
 
     /** Returns the length of the manifest and the parts. */
     public long getLength() {
-        return Integer.BYTES + parts.stream().mapToLong(part -> MANIFEST_ENTRY_BYTES + part.length()).sum();
+        return Integer.BYTES
+                + parts.stream()
+                        .mapToLong(part -> MANIFEST_ENTRY_BYTES + part.length())
+                        .sum();
     }
 
     public PieceHash computeHash() {

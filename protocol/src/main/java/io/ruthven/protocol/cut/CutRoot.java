@@ -80,6 +80,28 @@ public record CutRoot(long position, PieceHash headerHash, PieceHash referenceHa
         slices.forEach(piece -> piece.encode(writer));
     }
 
+    /** Returns the root followed by its checksum, as a file and the answer to {@code GetCutRoot} have them. */
+    public byte[] toChecksummedBytes() {
+        ByteWriter writer = new ByteWriter();
+        encode(writer);
+        byte[] digest = Sha256.computeDigest(writer.getArray(), 0, writer.getLength());
+        return writer.writeRaw(digest, 0, digest.length).toByteArray();
+    }
+
+    /** Verifies and decodes the result of {@link #toChecksummedBytes}. */
+    public static CutRoot fromChecksummedBytes(byte[] bytes, int offset, int length) {
+        int expectedLength = readLength(new ByteReader(bytes, offset, length));
+        if (length != expectedLength) {
+            throw new MalformedDataException("cut root has " + length + " bytes, expected " + expectedLength);
+        }
+        ByteReader reader = new ByteReader(bytes, offset, length);
+        CutRoot root = decode(reader);
+        if (!PieceHash.decode(reader).toString().equals(root.computeChecksum())) {
+            throw new MalformedDataException("cut root does not match its checksum");
+        }
+        return root;
+    }
+
     public static CutRoot decode(ByteReader reader) {
         long position = reader.readLong();
         long rowCount = reader.readLong();
@@ -99,11 +121,12 @@ public record CutRoot(long position, PieceHash headerHash, PieceHash referenceHa
         return root;
     }
 
+    /** Returns the length of the root and its checksum. */
     static int readLength(ByteReader reader) {
         reader.skip(2 * Long.BYTES);
         int sliceCount = reader.readInt();
         checkSliceCount(sliceCount);
-        return PREFIX_BYTES + 2 * Sha256.DIGEST_BYTES + sliceCount * SLICE_BYTES;
+        return PREFIX_BYTES + 3 * Sha256.DIGEST_BYTES + sliceCount * SLICE_BYTES;
     }
 
     private static void checkSliceCount(int sliceCount) {

@@ -33,14 +33,18 @@ final class MergedChunks {
     MergedChunks(CutBody body) {
         this.body = body;
         states = new long[body.getHeader().countParts(CutSection.ROWS)][];
-        long[] firstAccounts = IntStream.rangeClosed(body.getSlices().first(), body.getSlices().last())
+        long[] firstAccounts = IntStream.rangeClosed(
+                        body.getSlices().first(), body.getSlices().last())
                 .boxed()
                 .flatMap(slice -> body.listParts(PieceSection.ROWS, slice).stream())
                 .mapToLong(SliceReader::readFirstAccount)
                 .sorted()
                 .toArray();
         int rangeCount = Math.max(
-                1, Math.min(MAX_RANGE_COUNT, states.length / (MIN_CHUNKS_PER_RANGE * body.getSlices().getCount())));
+                1,
+                Math.min(
+                        MAX_RANGE_COUNT,
+                        states.length / (MIN_CHUNKS_PER_RANGE * body.getSlices().getCount())));
         rangeBounds = new long[rangeCount + 1];
         for (int index = 0; index < rangeCount; index++) {
             rangeBounds[index] = index == 0 ? 0 : firstAccounts[index * firstAccounts.length / rangeCount];
@@ -71,7 +75,8 @@ final class MergedChunks {
         }
         long rowCount;
         try {
-            rowCount = rowCountsByRange.stream().mapToLong(CompletableFuture::join).sum();
+            rowCount =
+                    rowCountsByRange.stream().mapToLong(CompletableFuture::join).sum();
         } catch (CompletionException e) {
             throw e.getCause() instanceof MalformedDataException malformed ? malformed : e;
         }

@@ -3,7 +3,6 @@ package io.ruthven.protocol.cut;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
-import io.ruthven.protocol.Sha256;
 import io.ruthven.protocol.slice.SliceRange;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -63,7 +62,8 @@ final class PieceBody implements CutBody {
             if (!section.belongsToPiece(pieceIndex) || section.compareTo(previous) < (isSectionEnded ? 1 : 0)) {
                 throw new MalformedDataException(name + " has an unexpected part of section " + section.getCode());
             }
-            if (entryCount < 1 || entryCount > (section.isDividedById() ? part.length() : section.getEntriesPerPart())) {
+            if (entryCount < 1
+                    || entryCount > (section.isDividedById() ? part.length() : section.getEntriesPerPart())) {
                 throw new MalformedDataException(
                         name + " has a part of section " + section.getCode() + " with " + entryCount + " entries");
             }
@@ -146,7 +146,8 @@ final class PieceBody implements CutBody {
 
     @Override
     public List<CutPart> listParts(PieceSection section, int slice) {
-        int index = section.getPieceIndex() == CutRoot.FIRST_SLICE_PIECE ? getListIndex(slice) : section.getPieceIndex();
+        int index =
+                section.getPieceIndex() == CutRoot.FIRST_SLICE_PIECE ? getListIndex(slice) : section.getPieceIndex();
         return sectionsByPiece.get(index).getOrDefault(section, List.of());
     }
 
@@ -168,7 +169,8 @@ final class PieceBody implements CutBody {
 
     @Override
     public long getFileLength() {
-        return encodePrefix().length + pieces.stream().mapToLong(CutPiece::getLength).sum();
+        return encodePrefix().length
+                + pieces.stream().mapToLong(CutPiece::getLength).sum();
     }
 
     @Override
@@ -186,9 +188,7 @@ final class PieceBody implements CutBody {
     private byte[] encodePrefix() {
         ByteWriter writer = new ByteWriter().writeRaw(CutManifest.MAGIC, 0, CutManifest.MAGIC.length);
         writer.writeInt(CutRoot.FORMAT_VERSION).writeShort(slices.first()).writeShort(slices.last());
-        int rootOffset = writer.getLength();
-        root.encode(writer);
-        byte[] digest = Sha256.computeDigest(writer.getArray(), rootOffset, writer.getLength() - rootOffset);
-        return writer.writeRaw(digest, 0, digest.length).toByteArray();
+        byte[] rootBytes = root.toChecksummedBytes();
+        return writer.writeRaw(rootBytes, 0, rootBytes.length).toByteArray();
     }
 }

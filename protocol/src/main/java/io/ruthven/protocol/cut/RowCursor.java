@@ -26,8 +26,8 @@ public final class RowCursor {
     /** {@code chunkDecoder} is called for each chunk index in turn. */
     RowCursor(Cut cut, int chunkCount, ObjIntConsumer<RowBatch> chunkDecoder) {
         this.cut = cut;
-this.chunkCount = chunkCount;
-this.chunkDecoder = chunkDecoder;
+        this.chunkCount = chunkCount;
+        this.chunkDecoder = chunkDecoder;
     }
 
     /** Moves to the next row and returns whether there is one. */

@@ -20,7 +20,8 @@ final class SliceMerger {
     /** One of the seek methods must be called first. */
     SliceMerger(CutBody body, SliceRange slices) {
         readers = IntStream.rangeClosed(slices.first(), slices.last())
-                .mapToObj(slice -> new SliceReader(body.listParts(PieceSection.ROWS, slice), slice, body.getSliceCount()))
+                .mapToObj(
+                        slice -> new SliceReader(body.listParts(PieceSection.ROWS, slice), slice, body.getSliceCount()))
                 .toArray(SliceReader[]::new);
         tree = new long[2 * readers.length];
     }
@@ -73,8 +74,9 @@ final class SliceMerger {
 
     private void buildTree() {
         for (int node = tree.length - 1; node > 0; node--) {
-            tree[node] =
-                    node >= readers.length ? getLeaf(node - readers.length) : Math.min(tree[2 * node], tree[2 * node + 1]);
+            tree[node] = node >= readers.length
+                    ? getLeaf(node - readers.length)
+                    : Math.min(tree[2 * node], tree[2 * node + 1]);
         }
     }
 }

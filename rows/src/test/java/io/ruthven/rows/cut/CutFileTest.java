@@ -101,9 +101,9 @@ class CutFileTest {
     @Test
     void refusesANewerVersionByName() {
         byte[] file = createFile(MANIFEST, PARTS);
-        file[8] = 2;
+        file[8] = 3;
 
-        assertThatThrownBy(() -> readCut(file)).hasMessageContaining("cut format version 2 is not supported");
+        assertThatThrownBy(() -> readCut(file)).hasMessageContaining("cut format version 3 is not supported");
     }
 
     @Test
