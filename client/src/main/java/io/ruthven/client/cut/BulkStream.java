@@ -28,12 +28,14 @@ final class BulkStream implements CutStream {
         runConnected(opened -> {});
     }
 
-    /** The manifest determines every byte of a cut, so only a manifest is checked against the client's history. */
+    /** The manifest or root determines every byte of a cut, so only that is checked against the client's history. */
     @Override
     public void sendRequest(Request request, Consumer<Response> callback) {
         runConnected(opened -> {
             if (request instanceof Request.GetCutManifest manifest) {
-                requestManifest(opened, manifest, callback);
+                requestManifest(opened, request, manifest.position(), callback);
+            } else if (request instanceof Request.GetCutRoot root) {
+                requestManifest(opened, request, root.position(), callback);
             } else {
                 opened.send(request, callback);
             }
@@ -48,9 +50,9 @@ final class BulkStream implements CutStream {
 
     /** If the client's history already includes the cut, the replica's is checked during the render instead of after it. */
     private void requestManifest(
-            RequestConnection source, Request.GetCutManifest request, Consumer<Response> callback) {
+            RequestConnection source, Request request, long position, Consumer<Response> callback) {
         AtomicBoolean isVerified = new AtomicBoolean();
-        if (connector.getHistory().getWatermark().position() >= request.position()) {
+        if (connector.getHistory().getWatermark().position() >= position) {
             connector.getHistory().verifyConnection(source, () -> isVerified.set(true), failure -> {});
         }
         source.send(request, response -> {

@@ -1,6 +1,7 @@
 package io.ruthven.client.cut;
 
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.Versioned;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.command.AdvanceLogTime;
@@ -11,12 +12,15 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.cut.PartPool;
+import io.ruthven.protocol.slice.SliceMap;
+import io.ruthven.protocol.slice.SliceRange;
+import io.ruthven.protocol.slice.Slices;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.runtime.Clock;
-import io.ruthven.runtime.EventLoop;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,6 +30,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates and downloads cuts. A future yields a complete, verified {@link Cut} or fails with {@link
@@ -49,13 +55,16 @@ public final class CutClient implements AutoCloseable {
 
     private final RuthvenClient client;
     private final Clock clock;
-    private final List<CutDownload.Replica> replicas = new ArrayList<>();
-    private final List<BulkStream> streams = new ArrayList<>();
-    private final List<CutDownload> downloads = new CopyOnWriteArrayList<>();
+    private final ServerStreams streams;
+    private final List<Download> downloads = new CopyOnWriteArrayList<>();
     private final PartPool pool = new PartPool(PartPool.DEFAULT_MAX_FREE_BYTES);
+    private final PartCache cache = new PartCache(pool);
     private final Runnable closeListener = this::close;
     private volatile Consumer<DownloadProgress> progressListener = progress -> {};
     private volatile boolean isClosed;
+
+    /** Kept until a download fails, because reading it takes a round trip to the leader. */
+    private volatile @Nullable SliceMap sliceMap;
 
     /** Opens up to three connections to each replica. From eight processors on, each has its own thread. */
     public CutClient(RuthvenClient client) {
@@ -70,13 +79,7 @@ public final class CutClient implements AutoCloseable {
     private CutClient(RuthvenClient client, int streamsPerReplica, int threadCount) {
         this.client = client;
         clock = client.getPlatform().getClock();
-        for (int replicaId : client.getSettings().selectReplicaIds(client.getConfig())) {
-            int firstIndex = streams.size() % threadCount;
-            List<EventLoop> loops = client.getBulkConnector().getLoops(firstIndex + streamsPerReplica);
-            replicas.add(new CutDownload.Replica(
-                    replicaId, startStreams(replicaId, loops.subList(firstIndex, loops.size()))));
-        }
-        streams.forEach(BulkStream::connect);
+        streams = new ServerStreams(client, streamsPerReplica, threadCount);
         client.getBulkConnector().addCloseListener(closeListener);
     }
 
@@ -93,19 +96,38 @@ public final class CutClient implements AutoCloseable {
         return isClosed;
     }
 
+    /** Returns the format of new cuts: 2 if the configuration lists shard servers, and otherwise 1. */
+    public int getDefaultFormatVersion() {
+        return hasShards() ? CutRoot.FORMAT_VERSION : CreateCut.FORMAT_VERSION;
+    }
+
     /**
-     * Places a cut in the log and downloads it from the followers.
+     * Places a cut in the log and downloads it from the followers, or from the shard servers.
      *
      * @param requestId a retry with the same ID returns the same cut
      * @param marksVersion empty for the live version, which has the latest as-of time, if there is any
      */
     public CompletableFuture<Cut> createCut(String requestId, String marksVersion) {
-        return requestCut(requestId, new CreateCut(requestId, marksVersion));
+        return createCut(requestId, marksVersion, getDefaultFormatVersion());
+    }
+
+    /** Does the same in format 1 or 2. A sharded cluster refuses format 1. */
+    public CompletableFuture<Cut> createCut(String requestId, String marksVersion, int formatVersion) {
+        return requestCut(new CreateCut(requestId, marksVersion, formatVersion), null);
+    }
+
+    /**
+     * Places a cut of format 2 in the log, and downloads only {@code slices}. Workers that use one {@code requestId} share
+     * the cut; see {@link io.ruthven.protocol.cut.SliceCoverage}.
+     */
+    public CompletableFuture<Cut> createCut(String requestId, String marksVersion, SliceRange slices) {
+        return requestCut(new CreateCut(requestId, marksVersion, CutRoot.FORMAT_VERSION), slices);
     }
 
     /** Retains the state at an earlier {@code position} as a cut, with the marks that were live there, and downloads it. */
     public CompletableFuture<Cut> createCutAt(String requestId, long position) {
-        return requestCut(requestId, new CreatePastCut(requestId, position));
+        return submitCommand(requestId, new CreatePastCut(requestId, position))
+                .thenCompose(result -> getCut(result.position()));
     }
 
     /** Does the same for the highest position whose log time is not after {@code time}, which must have passed. */
@@ -118,12 +140,13 @@ public final class CutClient implements AutoCloseable {
 
     /** Places a cut in the log without downloading it, and returns its position. */
     public CompletableFuture<Long> placeCut(String requestId, String marksVersion) {
-        return submitCommand(requestId, new CreateCut(requestId, marksVersion)).thenApply(Result::position);
+        return submitCommand(requestId, new CreateCut(requestId, marksVersion, getDefaultFormatVersion()))
+                .thenApply(Result::position);
     }
 
-    /** Internal: downloads a new cut, except for those of {@code knownParts} that its manifest lists. */
+    /** Internal: downloads a new cut of format 1, except for those of {@code knownParts} that its manifest lists. */
     public CompletableFuture<Cut> completeCut(long position, KnownParts knownParts) {
-        return startDownload(position, countFastFollowers(), NEW_CUT_ROUND_TIMEOUT_NS, knownParts);
+        return downloadManifestCut(position, true, knownParts);
     }
 
     /** Internal: returns the pool to which this client's cuts return their parts when they close. */
@@ -131,14 +154,20 @@ public final class CutClient implements AutoCloseable {
         return pool;
     }
 
-    private CompletableFuture<Cut> requestCut(String requestId, Command command) {
+    /** {@code slices} is null for all. */
+    private CompletableFuture<Cut> requestCut(CreateCut command, @Nullable SliceRange slices) {
         // A cut that is shared with a concurrent request is a duplicate, but newer than all that this client has seen.
         long seenPosition = client.getHighestPosition();
-        long maxOldPosition = command instanceof CreateCut && seenPosition > 0 ? seenPosition : Long.MAX_VALUE;
-        return submitCommand(requestId, command)
-                .thenCompose(result -> result.status() == Status.APPLIED || result.position() > maxOldPosition
-                        ? completeCut(result.position(), KnownParts.NONE)
-                        : getCut(result.position()));
+        long maxOldPosition = seenPosition > 0 ? seenPosition : Long.MAX_VALUE;
+        return resolveSliceMap(slices)
+                .thenCompose(map -> submitCommand(command.requestId(), command).thenCompose(result -> {
+                    // A worker may have seen later positions by the time that it joins the cut of another.
+                    boolean isNew =
+                            result.status() == Status.APPLIED || result.position() > maxOldPosition || slices != null;
+                    return command.formatVersion() == CutRoot.FORMAT_VERSION
+                            ? downloadPieceCut(result.position(), isNew, map, slices)
+                            : downloadManifestCut(result.position(), isNew, KnownParts.NONE);
+                }));
     }
 
     private CompletableFuture<Result> submitCommand(String requestId, Command command) {
@@ -151,9 +180,14 @@ public final class CutClient implements AutoCloseable {
         });
     }
 
-    /** Downloads the retained cut at {@code position}. */
+    /** Downloads the retained cut at {@code position}, in the format that it has. */
     public CompletableFuture<Cut> getCut(long position) {
-        return startDownload(position, 1, OLD_CUT_ROUND_TIMEOUT_NS, KnownParts.NONE);
+        return downloadAnyFormat(position, null);
+    }
+
+    /** Downloads only {@code slices} of a retained cut. A cut of format 1 has one slice. */
+    public CompletableFuture<Cut> getCut(long position, SliceRange slices) {
+        return downloadAnyFormat(position, slices);
     }
 
     /** Fails the downloads in progress and closes the connections. Cuts already delivered stay valid. */
@@ -162,41 +196,127 @@ public final class CutClient implements AutoCloseable {
         isClosed = true;
         client.getBulkConnector().removeCloseListener(closeListener);
         failDownloads();
-        streams.forEach(BulkStream::close);
+        streams.close();
     }
 
-    private List<BulkStream> startStreams(int replicaId, List<EventLoop> loops) {
-        List<BulkStream> started = loops.stream()
-                .map(loop -> new BulkStream(loop, client.getBulkConnector(), replicaId))
-                .toList();
-        streams.addAll(started);
-        return started;
+    private boolean hasShards() {
+        return !client.getConfig().getShards().isEmpty();
     }
 
-    private CompletableFuture<Cut> startDownload(
-            long position, int replicaCount, long roundTimeoutNs, KnownParts knownParts) {
-        CutDownload download = new CutDownload(
-                position,
-                orderReplicas(position),
-                pool,
-                client.getSettings().timeout().toNanos());
+    /** Yields the slice map, once {@code slices} are known to exist in it. */
+    private CompletableFuture<SliceMap> resolveSliceMap(@Nullable SliceRange slices) {
+        SliceMap known = hasShards() ? sliceMap : SliceMap.UNSHARDED;
+        CompletableFuture<SliceMap> lookup = known != null
+                ? CompletableFuture.completedFuture(known)
+                : client.getSliceMap().thenApply(Versioned::value);
+        return lookup.thenApply(map -> {
+            if (slices != null && slices.last() >= map.getSliceCount()) {
+                throw new RequestFailedException(
+                        ErrorCode.NOT_FOUND,
+                        "slices " + slices + " do not exist; the cluster has slices "
+                                + SliceRange.ofAll(map.getSliceCount()));
+            }
+            if (map.shardIdsBySlice().stream().allMatch(shardIds -> shardIds.size() >= Slices.COPY_COUNT)) {
+                sliceMap = map;
+            }
+            return map;
+        });
+    }
+
+    /** Tries the default format first. A replica refuses the format that the position does not have. */
+    private CompletableFuture<Cut> downloadAnyFormat(long position, @Nullable SliceRange slices) {
+        return resolveSliceMap(slices).thenCompose(map -> {
+            Supplier<CompletableFuture<Cut>> format1 = () -> downloadManifestCut(position, false, KnownParts.NONE);
+            Supplier<CompletableFuture<Cut>> format2 = () -> downloadPieceCut(position, false, map, slices);
+            if (map.getSliceCount() > 1 && slices != null) {
+                return format2.get();
+            }
+            return (hasShards() ? format2 : format1)
+                    .get()
+                    .exceptionallyCompose(failure ->
+                            RequestFailedException.fromCause(failure).getCode() == ErrorCode.FAILED_PRECONDITION
+                                    ? (hasShards() ? format1 : format2).get()
+                                    : CompletableFuture.failedFuture(failure));
+        });
+    }
+
+    private CompletableFuture<Cut> downloadManifestCut(long position, boolean isNew, KnownParts knownParts) {
+        CutDownload download = new CutDownload(position, orderReplicas(position), pool, getTimeoutNs());
         download.setProgressListener(progressListener);
         download.setKnownParts(knownParts);
-        downloads.add(download);
-        if (isClosed) {
-            failDownloads();
-        }
-        // Replicas render cuts in order, so this one waits for the earlier ones without being stalled.
-        download.start(clock.getMonotonicNs(), replicaCount, roundTimeoutNs * downloads.size());
+        long roundTimeoutNs = computeRoundTimeoutNs(isNew);
+        addDownload(download);
+        download.start(clock.getMonotonicNs(), isNew ? countFastFollowers() : 1, roundTimeoutNs);
         var unused = knownParts.parts().exceptionally(failure -> List.of()).thenAccept(download::onKnownParts);
         client.getLoop().execute(() -> checkTimeouts(download));
         return download.getResult();
     }
 
+    private CompletableFuture<Cut> downloadPieceCut(
+            long position, boolean isNew, SliceMap map, @Nullable SliceRange slices) {
+        List<Integer> replicaIds =
+                orderReplicas(position).stream().map(CutDownload.Replica::id).toList();
+        int replicaCount = isNew ? countFastFollowers() : 1;
+        PieceDownload.Plan plan = new PieceDownload.Plan(
+                position,
+                map.getSliceCount(),
+                slices == null ? SliceRange.ofAll(map.getSliceCount()) : slices,
+                new SourceSet(replicaIds, replicaCount),
+                pieceIndex -> pieceIndex < CutRoot.FIRST_SLICE_PIECE || !map.isSharded()
+                        ? new SourceSet(replicaIds, replicaCount)
+                        : new SourceSet(
+                                orderCopies(position, map, pieceIndex - CutRoot.FIRST_SLICE_PIECE),
+                                isNew ? Slices.COPY_COUNT : 1),
+                computeRoundTimeoutNs(isNew),
+                getTimeoutNs());
+        PieceDownload download =
+                new PieceDownload(plan, streams.getServers(), cache, clock::getMonotonicNs, progressListener);
+        addDownload(download);
+        download.start();
+        client.getLoop().execute(() -> checkTimeouts(download));
+        return download.getResult().whenComplete((cut, failure) -> {
+            if (failure != null) {
+                sliceMap = null;
+            }
+        });
+    }
+
+    /** All clients ask the same copy for one slice of an old cut. */
+    private List<Integer> orderCopies(long position, SliceMap map, int slice) {
+        List<Integer> shardIds = new ArrayList<>(map.getShardIds(slice));
+        shardIds.retainAll(
+                streams.getServers().stream().map(CutDownload.Replica::id).toList());
+        if (shardIds.isEmpty()) {
+            throw new CutFailedException(
+                    position,
+                    ErrorCode.UNAVAILABLE,
+                    "slice " + slice + " is on the shard servers " + map.getShardIds(slice)
+                            + ", of which this client's configuration lists none");
+        }
+        Collections.rotate(shardIds, (int) Slices.mixBits(position + slice));
+        return shardIds;
+    }
+
+    private void addDownload(Download download) {
+        downloads.add(download);
+        if (isClosed) {
+            failDownloads();
+        }
+    }
+
+    /** Servers render cuts in order, so the next download waits for the earlier ones without being stalled. */
+    private long computeRoundTimeoutNs(boolean isNew) {
+        return (isNew ? NEW_CUT_ROUND_TIMEOUT_NS : OLD_CUT_ROUND_TIMEOUT_NS) * (downloads.size() + 1);
+    }
+
+    private long getTimeoutNs() {
+        return client.getSettings().timeout().toNanos();
+    }
+
     private int countFastFollowers() {
         return (int) Math.max(
                 1,
-                replicas.stream()
+                streams.getReplicas().stream()
                                 .filter(replica -> !client.isSlow(replica.id()))
                                 .count()
                         - 1);
@@ -205,14 +325,14 @@ public final class CutClient implements AutoCloseable {
     /** The leader, whose link carries the fills, precedes only slow replicas. All clients ask the same follower for one old cut. */
     private List<CutDownload.Replica> orderReplicas(long position) {
         int leaderId = client.getLeaderId();
-        List<CutDownload.Replica> ordered = new ArrayList<>(replicas);
+        List<CutDownload.Replica> ordered = new ArrayList<>(streams.getReplicas());
         Collections.rotate(ordered, (int) position);
         ordered.sort(Comparator.comparing((CutDownload.Replica replica) -> client.isSlow(replica.id()))
                 .thenComparing(replica -> replica.id() == leaderId));
         return ordered;
     }
 
-    private void checkTimeouts(CutDownload download) {
+    private void checkTimeouts(Download download) {
         if (download.getResult().isDone()) {
             downloads.remove(download);
         } else {
@@ -222,7 +342,7 @@ public final class CutClient implements AutoCloseable {
     }
 
     private void failDownloads() {
-        for (CutDownload download : downloads) {
+        for (Download download : downloads) {
             download.fail(ErrorCode.UNAVAILABLE, "the client is closed");
         }
     }

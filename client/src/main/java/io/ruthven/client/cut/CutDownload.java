@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
- * Decides which replica sends which part of one cut. Thread-safe; hashing happens outside the lock.
+ * Decides which replica sends which part of one cut of format 1. Thread-safe; hashing happens outside the lock.
  *
  * <p>A replica is first asked for the header and the manifest. Once the header arrives, each of its streams keeps a
  * window of part requests open, so a faster replica sends more and a paused one nothing. A replica that fails or sends
@@ -31,7 +31,7 @@ import java.util.stream.Collectors;
  * request that is still open at another replica, so that the slower link does not determine the time. No request is
  * repeated while the {@link LinkMonitor} finds the client's own link slow.
  */
-final class CutDownload {
+final class CutDownload implements Download {
     /** Requests per stream: about 1 MB, which covers the bandwidth-delay product of a data center link. */
     private static final int WINDOW = 6;
 
@@ -104,7 +104,8 @@ final class CutDownload {
         handleEvent(new Attempt(replicas.get(0)), () -> received.setAvailableParts(parts));
     }
 
-    CompletableFuture<Cut> getResult() {
+    @Override
+    public CompletableFuture<Cut> getResult() {
         return result;
     }
 
@@ -118,7 +119,8 @@ final class CutDownload {
                 position, received.getPartCount(), manifest == null ? totalPartCount : manifest.getPartCount()));
     }
 
-    void fail(ErrorCode code, String message) {
+    @Override
+    public void fail(ErrorCode code, String message) {
         result.completeExceptionally(new CutFailedException(position, code, message));
     }
 
@@ -128,8 +130,8 @@ final class CutDownload {
         startRound(nowNs, replicaCount, firstRoundTimeoutNs);
     }
 
-    /** Checks the timeouts; called periodically until the result is done. */
-    synchronized void onTick(long nowNs) {
+    @Override
+    public synchronized void onTick(long nowNs) {
         reportProgress();
         if (link.pollProgress(nowNs)) {
             lastProgressNs = nowNs;
@@ -264,7 +266,7 @@ final class CutDownload {
         if (!(response instanceof Response.Failure failure)) {
             throw new MalformedDataException("unexpected response " + response);
         }
-        if (failure.code() == ErrorCode.CUT_NOT_FOUND || failure.code() == ErrorCode.CUT_EXPIRED) {
+        if (isFinal(failure)) {
             fail(failure.code(), failure.message());
         } else if (isCurrent(attempt)) {
             dropReplica(attempt.replica.id, failure);
@@ -274,6 +276,13 @@ final class CutDownload {
                 failDownload(ErrorCode.HISTORY_CONFLICT, "was refused");
             }
         }
+    }
+
+    /** Returns whether the log decides {@code failure}: the cut is not retained, or has the other format. */
+    static boolean isFinal(Response.Failure failure) {
+        return failure.code() == ErrorCode.CUT_NOT_FOUND
+                || failure.code() == ErrorCode.CUT_EXPIRED
+                || failure.code() == ErrorCode.FAILED_PRECONDITION;
     }
 
     private long countHistoryConflicts() {

@@ -58,7 +58,7 @@ public final class Cut implements AutoCloseable {
         return body.getFormatVersion();
     }
 
-    /** @throws IllegalStateException unless the cut has format 1 */
+    /** Returns the manifest. Throws {@link IllegalStateException} unless the cut has format 1. */
     public CutManifest getManifest() {
         if (body instanceof ManifestBody manifestBody) {
             return manifestBody.getManifest();
@@ -66,7 +66,7 @@ public final class Cut implements AutoCloseable {
         throw new IllegalStateException("cut " + getPosition() + " has format 2, which has no manifest");
     }
 
-    /** @throws IllegalStateException unless the cut has format 2 */
+    /** Returns the root. Throws {@link IllegalStateException} unless the cut has format 2. */
     public CutRoot getRoot() {
         if (body instanceof PieceBody pieceBody) {
             return pieceBody.getRoot();
@@ -126,7 +126,7 @@ public final class Cut implements AutoCloseable {
         return getSlices().getCount() == getSliceCount();
     }
 
-    /** @throws IllegalArgumentException naming {@code operation}, unless {@link #hasAllSlices} */
+    /** Throws an {@link IllegalArgumentException} that names {@code operation}, unless {@link #hasAllSlices}. */
     public void requireAllSlices(String operation) {
         if (!hasAllSlices()) {
             throw new IllegalArgumentException(operation + " needs a whole cut, but " + describeSlices());
@@ -189,7 +189,7 @@ public final class Cut implements AutoCloseable {
         return decodeSection(PieceSection.EXCHANGE_RATES, 0, ExchangeRate::decode);
     }
 
-    /** @throws IllegalStateException if the cut has format 1, which does not record the splits in force */
+    /** Returns the splits in force. Throws {@link IllegalStateException} for format 1, which does not record them. */
     public List<SplitEntry> decodeSplits() {
         if (body instanceof ManifestBody) {
             throw new IllegalStateException("cut " + getPosition() + " has format 1, which lists no splits");

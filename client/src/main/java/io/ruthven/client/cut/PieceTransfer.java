@@ -1,0 +1,207 @@
+package io.ruthven.client.cut;
+
+import io.ruthven.protocol.cut.CutPart;
+import io.ruthven.protocol.cut.CutPiece;
+import io.ruthven.protocol.cut.CutRoot;
+import io.ruthven.protocol.cut.PieceLayout;
+import io.ruthven.protocol.slice.PieceHash;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Response.Failure;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parts of one piece in one download. Not thread-safe.
+ *
+ * <p>Only a whole piece can be checked, so a mismatch does not tell which server sent the wrong part. The transfer then
+ * starts a new generation with one server at a time, and keeps the earlier parts whose hashes that server lists.
+ */
+final class PieceTransfer {
+    private final int pieceIndex;
+    private final SourceSet sources;
+    private final PartCache cache;
+
+    /** The servers that have sent a layout in this generation, and can therefore be asked for parts. */
+    private final Set<Integer> readyIds = new HashSet<>();
+
+    private final Map<PieceHash, CutPart> earlierParts = new HashMap<>();
+
+    /** The parts that are neither present nor requested. */
+    private final BitSet unrequestedIndexes = new BitSet();
+
+    private @Nullable CutPart[] parts = new CutPart[0];
+    private int[] openCounts = {};
+    private boolean hasLayout;
+    private int presentCount;
+    private int generation;
+    private int mismatchCount;
+    private @Nullable CutPiece verifiedPiece;
+
+    PieceTransfer(int pieceIndex, SourceSet sources, PartCache cache) {
+        this.pieceIndex = pieceIndex;
+        this.sources = sources;
+        this.cache = cache;
+    }
+
+    int getPieceIndex() {
+        return pieceIndex;
+    }
+
+    SourceSet getSources() {
+        return sources;
+    }
+
+    /** Returns a number that changes when the answers to earlier requests become useless. */
+    int getGeneration() {
+        return generation;
+    }
+
+    boolean hasLayout() {
+        return hasLayout;
+    }
+
+    int getPartCount() {
+        return parts.length;
+    }
+
+    int getPresentCount() {
+        return presentCount;
+    }
+
+    /** Returns whether every server has had its turn and failed, so that further parts are no progress. */
+    boolean isExhausted() {
+        return mismatchCount > sources.getServerCount();
+    }
+
+    boolean isVerified() {
+        return verifiedPiece != null;
+    }
+
+    CutPiece getVerifiedPiece() {
+        return Objects.requireNonNull(verifiedPiece);
+    }
+
+    boolean isReady(int serverId) {
+        return readyIds.contains(serverId);
+    }
+
+    boolean isMissing(int partIndex) {
+        return parts[partIndex] == null;
+    }
+
+    /** Returns the lowest part that is neither present nor requested, or -1. */
+    int findUnrequestedIndex() {
+        return unrequestedIndexes.nextSetBit(0);
+    }
+
+    void addLayout(int serverId, PieceLayout layout) {
+        int partCount = layout.partHashes().size();
+        if (!hasLayout) {
+            hasLayout = true;
+            parts = new CutPart[partCount];
+            openCounts = new int[partCount];
+            unrequestedIndexes.set(0, partCount);
+        } else if (partCount != parts.length) {
+            mismatchCount++;
+            startGeneration();
+            return;
+        }
+        readyIds.add(serverId);
+        for (int index = 0; index < partCount; index++) {
+            PieceHash hash = layout.partHashes().get(index).orElse(null);
+            if (hash != null && isMissing(index)) {
+                CutPart known =
+                        earlierParts.containsKey(hash) ? earlierParts.remove(hash) : cache.findPart(pieceIndex, hash);
+                if (known != null) {
+                    addPart(index, known);
+                }
+            }
+        }
+    }
+
+    void openRequest(int partIndex) {
+        openCounts[partIndex]++;
+        unrequestedIndexes.clear(partIndex);
+    }
+
+    void closeRequest(int partIndex) {
+        unrequestedIndexes.set(partIndex, --openCounts[partIndex] == 0 && isMissing(partIndex));
+    }
+
+    /** Takes ownership of {@code part}, whose index must be missing. */
+    void addPart(int partIndex, CutPart part) {
+        parts[partIndex] = part;
+        unrequestedIndexes.clear(partIndex);
+        presentCount++;
+    }
+
+    void dropServer(int serverId, Failure failure) {
+        readyIds.remove(serverId);
+        sources.dropServer(serverId, failure);
+        if (generation > 0) {
+            startGeneration();
+        }
+    }
+
+    /** Responds to a stall by asking one more server, or after a mismatch the next one. */
+    void startRound() {
+        sources.readmitDroppedServers();
+        if (generation == 0) {
+            sources.addServer();
+        } else {
+            startGeneration();
+        }
+    }
+
+    /** Compares the piece with {@code root} if it is complete. Returns false, having discarded it, if they differ. */
+    boolean verifyIfComplete(CutRoot root) {
+        if (isVerified() || !hasLayout || presentCount < parts.length) {
+            return true;
+        }
+        CutPiece piece = new CutPiece(listPresentParts());
+        if (piece.computeHash().equals(root.getPieceHash(pieceIndex))) {
+            verifiedPiece = piece;
+            cache.putPiece(pieceIndex, piece);
+            earlierParts.values().forEach(cache.getPool()::recyclePart);
+            earlierParts.clear();
+            return true;
+        }
+        if (generation > 0) {
+            readyIds.forEach(serverId -> sources.dropServer(
+                    serverId,
+                    new Failure(
+                            ErrorCode.UNAVAILABLE,
+                            "replica " + serverId + ": " + CutRoot.describePiece(pieceIndex)
+                                    + " does not match its hash")));
+        }
+        mismatchCount++;
+        startGeneration();
+        return false;
+    }
+
+    private void startGeneration() {
+        for (CutPart part : listPresentParts()) {
+            if (earlierParts.putIfAbsent(PieceHash.ofDigest(part.digest()), part) != null) {
+                cache.getPool().recyclePart(part);
+            }
+        }
+        generation++;
+        hasLayout = false;
+        parts = new CutPart[0];
+        presentCount = 0;
+        unrequestedIndexes.clear();
+        readyIds.clear();
+        sources.restrictToNextServer();
+    }
+
+    private List<CutPart> listPresentParts() {
+        return Arrays.stream(parts).filter(Objects::nonNull).toList();
+    }
+}
