@@ -21,6 +21,12 @@ final class Candidate implements Role {
 
     private boolean hasEndorsedRival;
 
+    /**
+     * Whether a peer has restarted during the open election. The votes of all voters then prove nothing, because more than f
+     * of them may have had an old disk, one after another.
+     */
+    private boolean hasPeerRestarted;
+
     /** Until this time a won pre-vote starts no election. */
     private long deferralEndNs;
 
@@ -49,6 +55,7 @@ final class Candidate implements Role {
         context.persistent.advanceTerm(selectNextTerm(mayBeRolledBack));
         context.persistent.tryVote(context.self);
         preVotes = null;
+        hasPeerRestarted = false;
         votes = startAttempt(false);
         context.changeRole(this, cause);
     }
@@ -69,8 +76,8 @@ final class Candidate implements Role {
             attemptStartNs = context.getRunningTimeNs();
         } else if (context.isDiskStalled()) {
             context.becomeFollower("log writes do not complete");
-        } else if (votes != null && votes.isWon()) {
-            new Leader(context).startTerm();
+        } else if (votes != null && (hasPeerRestarted ? votes.hasActiveMajority() : votes.isWon())) {
+            new Leader(context, hasPeerRestarted).startTerm();
         } else if (preVotes != null && preVotes.isWon()) {
             startOrDeferElection();
         } else if (preVotes != null) {
@@ -97,6 +104,11 @@ final class Candidate implements Role {
             context.becomeFollower("this term has a leader");
             context.getRole().onMessage(slot, envelope);
         }
+    }
+
+    @Override
+    public void onPeerConnected(int slot, boolean restarted) {
+        hasPeerRestarted |= restarted;
     }
 
     /**

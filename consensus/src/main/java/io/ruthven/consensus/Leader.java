@@ -58,8 +58,10 @@ final class Leader implements Role {
     /** The last entry that the target of a transfer needs, once the later ones are abandoned. */
     private long transferIndex = Long.MAX_VALUE;
 
-    Leader(RaftContext context) {
+    /** {@code hasPeerRestarted} covers the election of this term. */
+    Leader(RaftContext context, boolean hasPeerRestarted) {
         this.context = context;
+        this.hasPeerRestarted = hasPeerRestarted;
         context.committed.relaxCheckpointRequest();
         context.committed.setLeaderCommitIndex(0);
         log = context.log;

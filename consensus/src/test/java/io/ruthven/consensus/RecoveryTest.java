@@ -343,6 +343,28 @@ class RecoveryTest extends ThreeVoterFixture {
         assertThat(cluster.findLeader().node.getTerm()).isGreaterThan(lostTerm);
     }
 
+    /** The restarted voter's old disk may have forgotten a vote for another candidate of the open term. */
+    @Test
+    void electionByAllVotersCountsNoIncarnationThatStartedDuringIt() {
+        TestCluster five = TestCluster.startCluster(5);
+        List.copyOf(five.voters).forEach(five::rebootMachine);
+        five.runUntil(() -> findCandidate(five) != null);
+        TestVoter candidate = findCandidate(five);
+        long openTerm = candidate.node.getTerm();
+
+        five.rebootMachine(five.getPeer(candidate, 1));
+        five.runUntilConverged();
+
+        assertThat(five.findLeader().node.getTerm()).isGreaterThan(openTerm);
+    }
+
+    private static TestVoter findCandidate(TestCluster voters) {
+        return voters.getRunningVoters().stream()
+                .filter(voter -> voter.node.getStatus().role() == RaftRole.CANDIDATE)
+                .findFirst()
+                .orElse(null);
+    }
+
     @Test
     void emptyDiskDoesNotAdoptTheClusterOfOneForeignVoter() {
         TestCluster five = TestCluster.startCluster(5);
