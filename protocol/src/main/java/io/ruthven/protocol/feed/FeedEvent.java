@@ -1,10 +1,12 @@
 package io.ruthven.protocol.feed;
 
+import io.ruthven.protocol.command.CommandType;
+import java.util.Arrays;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.slice.Slices;
-import java.util.stream.LongStream;
+
 
 /**
  * An applied command that concerns every subscriber, such as a cut or a change of the slice map. It lies at the
@@ -13,7 +15,26 @@ import java.util.stream.LongStream;
  * @param bucketDigests the voters' row digest of each bucket if the command is a marker, and otherwise empty
  */
 public record FeedEvent(Command command, long[] bucketDigests) {
-    public boolean isMarker() {
+    /** Returns whether an applied command of this type is an event. */
+public static boolean isEventType(CommandType type) {
+ return switch (type) {
+  case START_SHARDING, REGISTER_SHARD, ASSIGN_COPY -> true;
+  default -> isMarkerType(type);
+ };
+}
+
+/** Returns whether the record of an applied command of this type ends with the digests. */
+public static boolean isMarkerType(CommandType type) {
+ return type == CommandType.CREATE_CUT || type == CommandType.PIN_END_OF_DAY;
+}
+
+public static long[] readDigests(ByteReader reader, boolean isMarker) {
+ long[] digests = new long[isMarker ? Slices.BUCKET_COUNT : 0];
+ Arrays.setAll(digests, bucket -> reader.readLong());
+ return digests;
+}
+
+public boolean isMarker() {
         return bucketDigests.length > 0;
     }
 
@@ -26,10 +47,6 @@ public record FeedEvent(Command command, long[] bucketDigests) {
     }
 
     static FeedEvent decode(ByteReader reader) {
-        Command command = Command.decode(reader);
-        int digestCount = reader.readBoolean() ? Slices.BUCKET_COUNT : 0;
-        return new FeedEvent(
-                command,
-                LongStream.generate(reader::readLong).limit(digestCount).toArray());
+        return new FeedEvent(Command.decode(reader), readDigests(reader, reader.readBoolean()));
     }
 }

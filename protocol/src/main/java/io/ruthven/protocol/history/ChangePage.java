@@ -38,7 +38,8 @@ public record ChangePage(long nextPosition, int nextRecordIndex) {
     public static final class Encoder {
         private final ByteWriter page;
         private final FillView fill = new FillView();
-        private long lastPosition;
+        private final FillTrailer trailer = new FillTrailer();
+private long lastPosition;
         private long lastTimestampMicros;
 
         public Encoder(ByteWriter page) {
@@ -53,8 +54,8 @@ public record ChangePage(long nextPosition, int nextRecordIndex) {
         /** Writes the change of a {@link RecordKind#FILL} record. It allocates only if the cash exceeds 64 bits. */
         public void writeFill(long position, ByteReader record) {
             fill.readBody(record);
-            int multiplierScale = record.readVarInt(Decimals.MAX_SCALE);
-            long multiplier = record.readSignedVarLong();
+            int multiplierScale = trailer.read(record).getMultiplierScale();
+long multiplier = trailer.getUnscaledMultiplier();
             writeHead(position, FillStamp.getTimestampMicros(record.readLong()));
             long quantity = fill.getUnscaledQuantity();
             long price = fill.getUnscaledPrice();

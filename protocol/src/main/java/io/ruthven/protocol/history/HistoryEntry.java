@@ -1,5 +1,6 @@
 package io.ruthven.protocol.history;
 
+import java.math.BigDecimal;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Booking;
@@ -7,7 +8,7 @@ import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.Result;
-import io.ruthven.protocol.number.Decimals;
+
 import java.time.LocalDate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -55,10 +56,11 @@ public record HistoryEntry(
         value.writeBoolean(continuation);
     }
 
-    /** Writes what follows the fill's body in a {@link RecordKind#FILL} record. */
-    public static void writeFillTrailer(ByteWriter record, long unscaledMultiplier, int multiplierScale, long stamp) {
-        record.writeByte(multiplierScale).writeSignedVarLong(unscaledMultiplier).writeLong(stamp);
-    }
+    /** Advances {@code value} from the end of its tag to the command. */
+public static void skipOrigin(ByteReader value) {
+ value.skip(Long.BYTES);
+ value.skip(value.readVarInt(value.getRemaining()));
+}
 
     /** Decodes a record whose value directly follows its key. Returns null for a {@link RecordKind#CHAIN} record. */
     public static @Nullable HistoryEntry decode(
@@ -81,7 +83,8 @@ public record HistoryEntry(
 
     private static HistoryEntry decodeFill(long position, ByteReader record) {
         Fill fill = (Fill) CommandType.FILL.decodeBody(record);
-        RowChange change = RowChange.ofExecution(fill.execution(), Decimals.readDecimal(record));
+        FillTrailer trailer = new FillTrailer().read(record);
+RowChange change = RowChange.ofExecution(fill.execution(), BigDecimal.valueOf(trailer.getUnscaledMultiplier(), trailer.getMultiplierScale()));
         long timestampMicros = FillStamp.getTimestampMicros(record.readLong());
         String principal = record.hasRemaining() ? record.readString() : "";
         return new HistoryEntry(

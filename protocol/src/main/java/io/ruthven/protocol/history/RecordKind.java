@@ -10,7 +10,7 @@ import io.ruthven.protocol.MalformedDataException;
  */
 public enum RecordKind {
     /**
-     * An applied fill: the rest of its body after the identity, the instrument's multiplier and a {@link FillStamp}.
+     * An applied fill: the rest of its body after the identity, a {@link FillTrailer} and a {@link FillStamp}.
      * The key is the identity, so key and value together start with the body of the command.
      */
     FILL,

@@ -1,5 +1,8 @@
 package io.ruthven.server.history;
 
+
+import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.CloseDates;
@@ -20,7 +23,10 @@ final class PageBuilder {
     /** A change takes a few bytes here, but a whole line of an export. */
     private static final int MAX_CHANGE_COUNT = 1 << 15;
 
-    private final HistoryFilter filter;
+    /** The state machine version of the previous release, whose clients share this release's protocol version. */
+private static final int OLDEST_CLIENT_VERSION = 3;
+
+private final HistoryFilter filter;
     private final PageEncoder encoder;
     private final int skippedRecordCount;
     private final boolean splitsPositions;
@@ -75,10 +81,14 @@ final class PageBuilder {
         return page.toByteArray();
     }
 
-    private void offerEntry(HistoryRecord record, boolean matchesDate) {
+    /** A genesis holds the secret hash seed. Clients of version 3 cannot decode a newer type, and only a booking has changes. */
+private static boolean isVisibleToClients(Command command) {
+ return command instanceof Booking || !(command instanceof Genesis || command.getType().getMinVersion() > OLDEST_CLIENT_VERSION);
+}
+
+private void offerEntry(HistoryRecord record, boolean matchesDate) {
         HistoryEntry entry = HistoryRecorder.decodeEntry(record);
-        // Genesis holds the secret hash seed.
-        if (entry == null || entry.command() instanceof Genesis) {
+        if (entry == null || !isVisibleToClients(entry.command())) {
             return;
         }
         areDatesClosed |= !filter.allCommands()

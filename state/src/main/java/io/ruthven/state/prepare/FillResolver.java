@@ -69,7 +69,7 @@ public final class FillResolver {
                 break;
             }
         }
-        effects.encodeRecords(batch.getBuffer(), instruments);
+        effects.encodeRecords(batch.getBuffer(), instruments, true);
     }
 
     /** Ensures that the keys of a span are distinct, and that none is among the old keys. */

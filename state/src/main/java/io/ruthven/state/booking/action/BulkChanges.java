@@ -1,5 +1,6 @@
 package io.ruthven.state.booking.action;
 
+import io.ruthven.protocol.history.ChangeDates;
 import io.ruthven.protocol.command.BackOfficeBooking;
 import io.ruthven.protocol.command.CorporateAction;
 import io.ruthven.protocol.command.Instrument;
@@ -60,7 +61,7 @@ public final class BulkChanges {
     Delta addChange(RowChange change, Instrument instrument) {
         int epochDay = booking.id().getEpochDay();
         Delta delta = Delta.of(change, instrument.getUnits(), epochDay);
-        changes.addChange(change);
+        changes.addAppliedChange(change, instrument.getUnits());
         if (change.removed()) {
             removals.addRow(delta);
         } else {
@@ -106,7 +107,7 @@ public final class BulkChanges {
             Arrays.stream(removedAccountIds).forEach(context.catalogs().getReference()::recordRetiredRow);
         }
         context.recorder().recordAnnotation(booking, changes, unitsEpochDay, 0);
-        context.recorder().recordBooking(booking, result, principal, changes);
+        context.recorder().recordBooking(booking, result, principal, changes, ChangeDates.of(booking.id().getEpochDay()));
         context.countEntry(booking, false);
         continuations.commitChecked(result, principal);
     }

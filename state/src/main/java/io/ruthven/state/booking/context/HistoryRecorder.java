@@ -1,5 +1,9 @@
 package io.ruthven.state.booking.context;
 
+import io.ruthven.protocol.history.ChangeDates;
+import io.ruthven.protocol.history.FillTrailer;
+import io.ruthven.protocol.command.InstrumentUnits;
+import io.ruthven.protocol.command.Feature;
 import static io.ruthven.state.history.PreloadedRecords.BOOKING_REVISION;
 
 import io.ruthven.protocol.ByteReader;
@@ -59,6 +63,7 @@ public final class HistoryRecorder {
     private final List<BufferedChain> bufferedChains = new ArrayList<>();
     private boolean isBuffering;
     private int maxEpochDay = NO_DATE;
+private long lastMarkerPosition;
     private @Nullable PreloadedRecords preloadedRecords;
 
     public HistoryRecorder(FillHistory history, LogState log) {
@@ -117,27 +122,41 @@ public final class HistoryRecorder {
         history.appendBatch(fills, start, end, firstPosition, stamp);
     }
 
-    void recordFill(Fill fill, BigDecimal multiplier, long stamp) {
+    /** Returns whether new records have all that {@code ChangeExtractor} needs. */
+public boolean isSelfContained() {
+ return log.hasFeature(Feature.SELF_CONTAINED_HISTORY);
+}
+
+/** Returns the position of the last marker that this instance has recorded, or 0. */
+public long getLastMarkerPosition() {
+ return lastMarkerPosition;
+}
+
+void recordFill(Fill fill, InstrumentUnits units, int firstEpochDay, long stamp) {
         record.clear();
         fill.encodeBody(record);
-        HistoryEntry.writeFillTrailer(record, Decimals.getUnscaledLong(multiplier), multiplier.scale(), stamp);
+        BigDecimal multiplier = units.multiplier();
+int scales = isSelfContained() ? FillTrailer.packScales(units.quantityScale(), units.priceScale()) : FillTrailer.NO_SCALES;
+FillTrailer.write(record, Decimals.getUnscaledLong(multiplier), multiplier.scale(), scales, firstEpochDay);
+record.writeLong(stamp);
         appendRecord(fill.id().getEpochDay(), fill.id().toBytes().length);
     }
 
     /** Records an applied booking other than a fill under its identity. */
-    public void recordBooking(Booking booking, Result result, String principal, EncodedChanges changes) {
+    public void recordBooking(Booking booking, Result result, String principal, EncodedChanges changes, ChangeDates dates) {
         int keyLength = writeBookingKey(booking.id());
         writeEntryHead(booking, result, principal);
         HistoryEntry.writeTail(record, changes, 0, false);
         if (booking instanceof Cancel cancel && cancel.quantity().signum() != 0) {
             Decimals.writeDecimal(record, cancel.quantity());
         }
-        appendRecord(booking.id().getEpochDay(), keyLength);
-        recordContinuations(booking, result, principal, changes, 1);
+        writeDatesAndScales(changes, 0, dates);
+appendRecord(booking.id().getEpochDay(), keyLength);
+recordContinuations(booking, result, principal, changes, dates, 1);
     }
 
     /** Records the chunks of {@code changes} from {@code firstChunk} on. Chunk 0 exists even without a change. */
-    void recordContinuations(Booking booking, Result result, String principal, EncodedChanges changes, int firstChunk) {
+    void recordContinuations(Booking booking, Result result, String principal, EncodedChanges changes, ChangeDates dates, int firstChunk) {
         int chunkCount = Math.max(1, changes.getChunkCount());
         if (firstChunk >= chunkCount) {
             return;
@@ -148,6 +167,7 @@ public final class HistoryRecorder {
         for (int chunkIndex = firstChunk; chunkIndex < chunkCount; chunkIndex++) {
             record.setLength(headLength);
             HistoryEntry.writeTail(record, changes, chunkIndex, true);
+writeDatesAndScales(changes, chunkIndex, dates);
             appendRecord(booking.id().getEpochDay(), 0);
         }
     }
@@ -290,7 +310,7 @@ public final class HistoryRecorder {
                 cancel.accountId(),
                 cancel.instrumentId(),
                 cancel.isOriginalDateAssumed(),
-                value.hasRemaining() ? Decimals.readDecimal(value) : BigDecimal.ZERO);
+                ChangeDates.isPrecededByQuantity(value) ? Decimals.readDecimal(value) : BigDecimal.ZERO);
         return new HistoryEntry(
                 entry.position(),
                 entry.timestampMicros(),
@@ -359,7 +379,14 @@ public final class HistoryRecorder {
         HistoryEntry.writeHead(record, log.getTimestampMicros(), truncatePrincipal(principal), recorded, result);
     }
 
-    private static String truncatePrincipal(String principal) {
+    private void writeDatesAndScales(EncodedChanges changes, int chunkIndex, ChangeDates dates) {
+ if (isSelfContained() && changes.getChunkCount() > 0) {
+  dates.encode(record);
+  changes.writeScales(chunkIndex, record);
+ }
+}
+
+private static String truncatePrincipal(String principal) {
         return principal.substring(0, Math.min(principal.length(), MAX_PRINCIPAL_LENGTH));
     }
 

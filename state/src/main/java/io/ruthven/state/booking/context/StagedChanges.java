@@ -1,5 +1,7 @@
 package io.ruthven.state.booking.context;
 
+import io.ruthven.protocol.command.InstrumentUnits;
+import io.ruthven.protocol.history.ChangeDates;
 import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Fill;
@@ -16,7 +18,7 @@ import java.util.List;
 /** The row changes of a {@link Transaction}, as the history entries that will record them. */
 public final class StagedChanges {
     private record Entry(
-            Booking booking, List<RowChange> changes, boolean isContinuation, int unitsEpochDay, long actionPosition) {}
+            Booking booking, List<RowChange> changes, ChangeDates dates, boolean isContinuation, int unitsEpochDay, long actionPosition) {}
 
     private final BookingContext context;
     private final List<Entry> entries = new ArrayList<>();
@@ -30,7 +32,14 @@ public final class StagedChanges {
     /** Stages a new booking, whose quantities are in the units of {@code unitsEpochDay}. */
     public void addBooking(Booking booking, List<RowChange> changes, int unitsEpochDay) {
         addEntry(booking, changes, unitsEpochDay, false, true);
-    }
+}
+
+/** Makes the entry of the only staged booking record that it reverses an opening position of {@code epochDay}. */
+public void markOpeningAsCleared(int epochDay) {
+ Entry entry = entries.get(0);
+ ChangeDates dates = new ChangeDates(entry.dates().tradeDate(), entry.dates().firstEpochDay(), epochDay);
+ entries.set(0, new Entry(entry.booking(), entry.changes(), dates, false, entry.unitsEpochDay(), 0));
+}
 
     /** Stages further changes of a booking that was applied earlier. */
     public void addContinuation(Booking booking, List<RowChange> changes, int unitsEpochDay) {
@@ -48,7 +57,7 @@ public final class StagedChanges {
     public void addActionChange(DatedChange dated) {
         RowChange change = dated.change();
         deltas.add(Delta.of(change, context.requireInstrument(change.instrumentId()), dated.getEpochDay()));
-        entries.add(new Entry(dated.booking(), List.of(change), true, dated.unitsEpochDay(), dated.actionPosition()));
+        entries.add(new Entry(dated.booking(), List.of(change), ChangeDates.of(dated.getEpochDay()), true, dated.unitsEpochDay(), dated.actionPosition()));
     }
 
     public void addAll(StagedChanges other) {
@@ -83,10 +92,12 @@ public final class StagedChanges {
             int unitsEpochDay,
             boolean isContinuation,
             boolean appliesSplits) {
-        entries.add(new Entry(booking, changes, isContinuation, unitsEpochDay, 0));
+        
         int epochDay = booking.id().getEpochDay();
         int firstEpochDay = Math.min(epochDay, Math.max(unitsEpochDay, context.getOriginalEpochDay(booking.id())));
-        for (RowChange change : changes) {
+        ChangeDates dates = new ChangeDates(context.getRowDate(booking), firstEpochDay < epochDay ? firstEpochDay : ChangeDates.NO_DAY, ChangeDates.NO_DAY);
+entries.add(new Entry(booking, changes, dates, isContinuation, unitsEpochDay, 0));
+for (RowChange change : changes) {
             deltas.add(context.convertToDelta(change, booking));
             if (firstEpochDay < epochDay) {
                 // The row's first trade date keeps an opening position from repeating the rebooked trade.
@@ -126,23 +137,28 @@ public final class StagedChanges {
         }
     }
 
-    private void recordEntry(Entry entry, Result result, String principal) {
+    private EncodedChanges encodeChanges(List<RowChange> changes) {
+ EncodedChanges encoded = new EncodedChanges();
+ changes.forEach(change -> encoded.addAppliedChange(change, context.requireInstrument(change.instrumentId())));
+ return encoded;
+}
+
+private void recordEntry(Entry entry, Result result, String principal) {
         HistoryRecorder recorder = context.recorder();
         if (entry.isContinuation()) {
-            EncodedChanges encoded = EncodedChanges.of(entry.changes());
+            EncodedChanges encoded = encodeChanges(entry.changes());
             recorder.recordAnnotation(entry.booking(), encoded, entry.unitsEpochDay(), entry.actionPosition());
-            recorder.recordContinuations(entry.booking(), result, principal, encoded, 0);
+            recorder.recordContinuations(entry.booking(), result, principal, encoded, entry.dates(), 0);
         } else if (entry.booking() instanceof Fill fill) {
-            BigDecimal multiplier =
-                    context.requireInstrument(fill.execution().instrumentId()).multiplier();
-            recorder.recordFill(fill, multiplier, context.attribution().createStamp());
+            InstrumentUnits units = context.requireInstrument(fill.execution().instrumentId());
+recorder.recordFill(fill, units, entry.dates().firstEpochDay(), context.attribution().createStamp());
             List<RowChange> otherChanges =
                     entry.changes().subList(1, entry.changes().size());
             if (!otherChanges.isEmpty() || context.attribution().needsEntry()) {
-                recorder.recordContinuations(fill, result, principal, EncodedChanges.of(otherChanges), 0);
+                recorder.recordContinuations(fill, result, principal, encodeChanges(otherChanges), entry.dates(), 0);
             }
         } else {
-            recorder.recordBooking(entry.booking(), result, principal, EncodedChanges.of(entry.changes()));
+            recorder.recordBooking(entry.booking(), result, principal, encodeChanges(entry.changes()), entry.dates());
         }
         context.countEntry(entry.booking(), entry.isContinuation());
     }

@@ -38,7 +38,7 @@ public final class FillFastPath {
         recorder = context.recorder();
         book = context.book();
         instruments = book.getInstruments();
-        calculator = new EffectCalculator(book.getReference());
+        calculator = new EffectCalculator(book.getReference(), recorder::isSelfContained);
         counters = context.counters();
         pendingFilter = context.pendingFilter();
     }

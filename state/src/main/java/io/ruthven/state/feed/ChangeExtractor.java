@@ -1,0 +1,150 @@
+package io.ruthven.state.feed;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.FillView;
+import io.ruthven.protocol.command.PutAccount;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.cut.RowKey;
+import io.ruthven.protocol.feed.ChangeSink;
+import io.ruthven.protocol.feed.FeedEvent;
+import io.ruthven.protocol.history.ChangeDates;
+import io.ruthven.protocol.history.FillTrailer;
+import io.ruthven.protocol.history.HistoryEntry;
+import io.ruthven.protocol.history.RecordKind;
+import io.ruthven.protocol.history.RowChange;
+import io.ruthven.protocol.command.CommandType;
+import io.ruthven.protocol.number.Decimals;
+import io.ruthven.state.history.HistoryRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Repeats what each record did to rows and accounts. It evaluates no rule and keeps nothing between records, so a scan
+ * may start at any record. It allocates nothing for a fill or a row change. Not thread-safe.
+ *
+ * <p>An applied change fits its row's units, so products modulo 2^64 and 2^128 are exact.
+ */
+public final class ChangeExtractor {
+    private final ByteReader value = new ByteReader(new byte[0]);
+    private final ByteReader changes = new ByteReader(new byte[0]);
+    private final FillView fill = new FillView();
+    private final FillTrailer trailer = new FillTrailer();
+    private long cashHigh;
+    private long cashLow;
+
+    /**
+     * Passes the changes of {@code record} to {@code sink}. Returns its event, if any, which no change of the same
+     * position follows.
+     *
+     * @throws MalformedDataException for a booking or a cut that precedes version 4
+     */
+    public @Nullable FeedEvent extractChanges(HistoryRecord record, ChangeSink sink) {
+        value.wrap(record.getBuffer(), record.getValueOffset(), record.getValueLength());
+        RecordKind kind = RecordKind.readTag(value);
+        if (kind == RecordKind.FILL) {
+            extractFill(record, sink);
+            return null;
+        }
+        return kind == RecordKind.COMMAND ? extractEntry(record, sink) : null;
+    }
+
+    private void extractFill(HistoryRecord record, ChangeSink sink) {
+        fill.readBody(
+                value.wrap(record.getBuffer(), record.getKeyOffset(), record.getKeyLength() + record.getValueLength()));
+        requireVersion4(trailer.read(value).hasScales(), record);
+        int quantityScale = trailer.getQuantityScale();
+        int priceScale = trailer.getPriceScale();
+        long quantity = fill.getUnscaledQuantity() * Decimals.getPowerOfTen(quantityScale - fill.getQuantityScale());
+        cashHigh = Math.multiplyHigh(-quantity, fill.getUnscaledPrice());
+        cashLow = -quantity * fill.getUnscaledPrice();
+        multiplyCash(trailer.getUnscaledMultiplier());
+        multiplyCash(Decimals.getPowerOfTen(priceScale - fill.getPriceScale()));
+        long key = RowKey.pack(fill.getAccountId(), fill.getInstrumentId());
+        int scales = ChangeSink.packScales(quantityScale, quantityScale + priceScale + trailer.getMultiplierScale());
+        sink.addDelta(key, fill.getEpochDay(), scales, quantity, cashHigh, cashLow);
+        if (trailer.getFirstEpochDay() != ChangeDates.NO_DAY) {
+            sink.addDelta(key, trailer.getFirstEpochDay(), scales, 0, 0, 0);
+        }
+    }
+
+    /** Decodes only the commands that it passes on, so neither a duplicate fill nor a genesis becomes an object. */
+    private @Nullable FeedEvent extractEntry(HistoryRecord record, ChangeSink sink) {
+        HistoryEntry.skipOrigin(value);
+        int commandLength = value.readVarInt(value.getRemaining());
+        int commandOffset = value.skip(commandLength);
+        if (Result.decode(value).status() != Status.APPLIED) {
+            return null;
+        }
+        int changeCount = value.readVarInt(HistoryEntry.MAX_CHANGE_COUNT);
+        changes.wrap(value.getArray(), value.getOffset(), value.getRemaining());
+        for (int index = 0; index < changeCount; index++) {
+            RowChange.skip(value);
+        }
+        value.readBoolean();
+        if (changeCount > 0) {
+            extractRowChanges(record, changeCount, sink);
+            return null;
+        }
+        CommandType type = CommandType.fromCode(Byte.toUnsignedInt(record.getBuffer()[commandOffset]));
+        if (type != CommandType.PUT_ACCOUNT && !FeedEvent.isEventType(type)) {
+            return null;
+        }
+        Command command = Command.decodeUnframed(record.getBuffer(), commandOffset, commandLength);
+        if (command instanceof PutAccount put) {
+            sink.putAccount(put.account());
+            return null;
+        }
+        requireVersion4(value.hasRemaining() == FeedEvent.isMarkerType(type), record);
+        return new FeedEvent(command, FeedEvent.readDigests(value, value.hasRemaining()));
+    }
+
+    private void extractRowChanges(HistoryRecord record, int changeCount, ChangeSink sink) {
+        if (ChangeDates.isPrecededByQuantity(value)) {
+            Decimals.readDecimal(value);
+        }
+        requireVersion4(value.hasRemaining(), record);
+        ChangeDates dates = ChangeDates.decode(value);
+        for (int index = 0; index < changeCount; index++) {
+            int scales = value.readUnsignedShort();
+            boolean isRemoval = RowChange.readRemovalTag(changes);
+            long key = RowKey.pack(changes.readVarInt(Integer.MAX_VALUE), changes.readVarInt(Integer.MAX_VALUE));
+            int quantityExponent = ChangeSink.getQuantityScale(scales) - changes.readUnsignedByte();
+            long quantity = changes.readSignedVarLong() * Decimals.getPowerOfTen(quantityExponent);
+            readCash(ChangeSink.getCashScale(scales));
+            if (isRemoval) {
+                sink.removeRow(key);
+                continue;
+            }
+            sink.addDelta(key, dates.tradeDate(), scales, quantity, cashHigh, cashLow);
+            if (dates.firstEpochDay() != ChangeDates.NO_DAY) {
+                sink.addDelta(key, dates.firstEpochDay(), scales, 0, 0, 0);
+            }
+            if (dates.clearedEpochDay() != ChangeDates.NO_DAY) {
+                sink.clearOpening(key, dates.clearedEpochDay());
+            }
+        }
+    }
+
+    private void readCash(int cashScale) {
+        int exponent = cashScale - changes.readUnsignedByte();
+        cashLow = changes.readSignedVarLong();
+        cashHigh = changes.readSignedVarLong() ^ (cashLow >> 63);
+        multiplyCash(Decimals.getPowerOfTen(exponent / 2));
+        multiplyCash(Decimals.getPowerOfTen(exponent - exponent / 2));
+    }
+
+    /** {@code factor} is positive. */
+    private void multiplyCash(long factor) {
+        cashHigh = cashHigh * factor + Math.multiplyHigh(cashLow, factor) + ((cashLow >> 63) & factor);
+        cashLow *= factor;
+    }
+
+    private static void requireVersion4(boolean isSelfContained, HistoryRecord record) {
+        if (!isSelfContained) {
+            throw new MalformedDataException(
+                    "the history record at position " + record.getPosition() + " precedes state machine version 4");
+        }
+    }
+}
