@@ -1,0 +1,81 @@
+package io.ruthven.server.feed;
+
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Attributes;
+import io.ruthven.protocol.cut.RowKey;
+import io.ruthven.protocol.feed.ChangeCodec;
+import io.ruthven.protocol.feed.ChangeSink;
+import io.ruthven.protocol.feed.FeedEvent;
+import io.ruthven.protocol.slice.Slices;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes changes into one buffer per bucket. Reusable. */
+final class ChunkBuilder implements ChangeSink {
+    /** A busy account can fill a chunk alone, but its bucket does not keep such a buffer. */
+    private static final int MAX_RETAINED_BUCKET_BYTES = 64 << 10;
+
+    private final ChangeCodec[] buckets = new ChangeCodec[Slices.BUCKET_COUNT];
+
+    // The size of the last change is added when the next one selects its bucket.
+    private ByteWriter lastWriter = new ByteWriter(0);
+    private int byteCountWithoutLastWriter;
+
+    ChunkBuilder() {
+        Arrays.setAll(buckets, bucket -> new ChangeCodec(new ByteWriter()));
+    }
+
+    @Override
+    public void addDelta(long key, int tradeDate, int scales, long quantity, long cashHigh, long cashLow) {
+        selectBucket(RowKey.getAccountId(key)).addDelta(key, tradeDate, scales, quantity, cashHigh, cashLow);
+    }
+
+    @Override
+    public void removeRow(long key) {
+        selectBucket(RowKey.getAccountId(key)).removeRow(key);
+    }
+
+    @Override
+    public void clearOpening(long key, int epochDay) {
+        selectBucket(RowKey.getAccountId(key)).clearOpening(key, epochDay);
+    }
+
+    @Override
+    public void putAccount(Account account) {
+        selectBucket(account.id()).putAccount(account);
+    }
+
+    @Override
+    public void setAttributes(int accountId, Attributes changes) {
+        selectBucket(accountId).setAttributes(accountId, changes);
+    }
+
+    int getByteCount() {
+        return byteCountWithoutLastWriter + lastWriter.getLength();
+    }
+
+    /** Returns the changes since the previous call. */
+    FeedChunk takeChunk(FeedOffset start, FeedOffset end, @Nullable FeedEvent event) {
+        byte[] bytes = new byte[getByteCount()];
+        int[] offsets = new int[Slices.BUCKET_COUNT + 1];
+        for (int bucket = 0; bucket < Slices.BUCKET_COUNT; bucket++) {
+            ByteWriter writer = buckets[bucket].writer();
+            System.arraycopy(writer.getArray(), 0, bytes, offsets[bucket], writer.getLength());
+            offsets[bucket + 1] = offsets[bucket] + writer.getLength();
+            writer.clear();
+            if (writer.getArray().length > MAX_RETAINED_BUCKET_BYTES) {
+                buckets[bucket] = new ChangeCodec(new ByteWriter());
+            }
+        }
+        byteCountWithoutLastWriter = 0;
+        return new FeedChunk(start, end, bytes, offsets, event);
+    }
+
+    private ChangeCodec selectBucket(int accountId) {
+        ChangeCodec codec = buckets[Slices.getBucket(accountId)];
+        byteCountWithoutLastWriter = getByteCount() - codec.writer().getLength();
+        lastWriter = codec.writer();
+        return codec;
+    }
+}

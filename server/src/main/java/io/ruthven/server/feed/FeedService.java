@@ -1,0 +1,174 @@
+package io.ruthven.server.feed;
+
+import io.ruthven.consensus.ReplicatedLog;
+import io.ruthven.protocol.slice.Slices;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.ReadBarrier;
+import io.ruthven.protocol.wire.Request.SubscribeToFeed;
+import io.ruthven.protocol.wire.Responder;
+import io.ruthven.protocol.wire.Response.Failure;
+import io.ruthven.runtime.EventLoop;
+import io.ruthven.runtime.Platform;
+import io.ruthven.server.sequencer.apply.Applier;
+import io.ruthven.server.sequencer.apply.ReadBarriers;
+import io.ruthven.state.StateMachine;
+import io.ruthven.state.catalog.LogState;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sequencer's part of the feed: it admits subscriptions and publishes the applied position. While it has subscribers
+ * it obtains read indexes, and ends all subscriptions if it cannot, so none stays with a source that is isolated or behind.
+ */
+public final class FeedService {
+    /** Publishing wakes another thread, whatever the number of commands. A marker does not wait for this. */
+    private static final long PUBLISH_INTERVAL_NS = 2_000_000;
+
+    private static final long HEARTBEAT_INTERVAL_NS = 200_000_000;
+    private static final int MAX_SUBSCRIBER_COUNT = 1024;
+
+    private final Platform platform;
+    private final EventLoop loop;
+    private final ReplicatedLog raft;
+    private final Applier applier;
+    private final ReadBarriers barriers;
+
+    /** Null until the first subscription, so that a cluster without any has no threads for it. */
+    private @Nullable FeedDispatcher dispatcher;
+
+    /** The state of the subscribers, or null if there are none. */
+    private @Nullable StateMachine publishedState;
+
+    private long publishedPosition;
+    private boolean isPaused;
+    private boolean isHeartbeatPending;
+
+    public FeedService(Platform platform, EventLoop loop, ReplicatedLog raft, Applier applier, ReadBarriers barriers) {
+        this.platform = platform;
+        this.loop = loop;
+        this.raft = raft;
+        this.applier = applier;
+        this.barriers = barriers;
+    }
+
+    /** Thread-safe. The pages are assembled on {@code connectionLoop}. */
+    public void addSubscription(SubscribeToFeed request, Executor connectionLoop, Responder responder) {
+        loop.execute(() -> barriers.runAfter(
+                new ReadBarrier(request.after(), true),
+                ErrorCode.HISTORY_CONFLICT,
+                () -> admitSubscription(request, connectionLoop, responder),
+                responder::respond));
+    }
+
+    /** Called once per poll of the sequencer, after it has applied entries. */
+    public void publishPosition() {
+        if (!checkPublishedState()) {
+            return;
+        }
+        StateMachine state = applier.getState();
+        if (state.getPosition() > publishedPosition
+                && (!isPaused || state.getLastMarkerPosition() > publishedPosition)) {
+            getDispatcher().publishSource(captureSource());
+            if (!isPaused) {
+                isPaused = true;
+                loop.schedule(PUBLISH_INTERVAL_NS, () -> isPaused = false);
+            }
+        }
+    }
+
+    /** Returns whether there are subscribers. Ends them if the replica has stopped serving, or replaced its state. */
+    private boolean checkPublishedState() {
+        if (publishedState != null && !(raft.isServing() && publishedState.equals(applier.getState()))) {
+            failSubscribers(new Failure(ErrorCode.UNAVAILABLE, "the replica has stopped serving"));
+        }
+        return publishedState != null;
+    }
+
+    private void admitSubscription(SubscribeToFeed request, Executor connectionLoop, Responder responder) {
+        Failure refusal = findRefusal(request);
+        if (refusal != null) {
+            responder.respond(refusal);
+            return;
+        }
+        checkPublishedState();
+        publishedState = applier.getState();
+        getDispatcher().addSubscriber(new Subscriber(request, connectionLoop, responder), captureSource());
+        scheduleHeartbeat();
+    }
+
+    private @Nullable Failure findRefusal(SubscribeToFeed request) {
+        if (!Slices.isValidCount(request.sliceCount())
+                || request.slices().stream().anyMatch(slice -> slice >= request.sliceCount())) {
+            return new Failure(
+                    ErrorCode.MALFORMED_REQUEST,
+                    "slice count " + request.sliceCount() + " must be a power of two up to " + Slices.BUCKET_COUNT
+                            + ", and above each of the slices " + request.slices());
+        }
+        long afterPosition = request.after().position();
+        long activationPosition = applier.getState().getLog().getVersion4Position();
+        // A first genesis at version 4 follows no record.
+        if (activationPosition == 0 || (afterPosition < activationPosition && activationPosition > 1)) {
+            return new Failure(
+                    ErrorCode.FAILED_PRECONDITION,
+                    "a feed after position " + afterPosition + " needs state machine version 4, which "
+                            + (activationPosition == 0 ? "is not active" : "starts at position " + activationPosition));
+        }
+        long oldestPosition = applier.getState().getOldestPosition();
+        if (afterPosition < oldestPosition) {
+            return new Failure(
+                    ErrorCode.NOT_FOUND,
+                    "a feed after position " + afterPosition + " needs the deleted history up to " + oldestPosition);
+        }
+        return getDispatcher().getSubscriberCount() < MAX_SUBSCRIBER_COUNT
+                ? null
+                : new Failure(ErrorCode.OVERLOADED, "the limit of " + MAX_SUBSCRIBER_COUNT + " feeds is reached");
+    }
+
+    private FeedSource captureSource() {
+        LogState log = applier.getState().getLog();
+        publishedPosition = log.getPosition();
+        return new FeedSource(applier.getHistory(), publishedPosition, log::getTermAt);
+    }
+
+    private void scheduleHeartbeat() {
+        if (!isHeartbeatPending) {
+            isHeartbeatPending = true;
+            loop.schedule(HEARTBEAT_INTERVAL_NS, this::requestReadIndex);
+        }
+    }
+
+    private void requestReadIndex() {
+        if (getDispatcher().getSubscriberCount() == 0) {
+            publishedState = null;
+            isHeartbeatPending = false;
+            return;
+        }
+        barriers.runAfterReadIndex(
+                () -> {
+                    getDispatcher().sendHeartbeats();
+                    isHeartbeatPending = false;
+                    scheduleHeartbeat();
+                },
+                failure -> {
+                    failSubscribers(failure);
+                    isHeartbeatPending = false;
+                });
+    }
+
+    private void failSubscribers(Failure failure) {
+        publishedState = null;
+        getDispatcher().failSubscribers(failure);
+    }
+
+    private FeedDispatcher getDispatcher() {
+        if (dispatcher == null) {
+            dispatcher = new FeedDispatcher(
+                    FeedLimits.DEFAULT,
+                    platform.getClock(),
+                    platform.startWorkerPool("feed", 1),
+                    platform.startLowPriorityPool("feed-scan", FeedLimits.DEFAULT.scanThreadCount()),
+                    platform::yieldCore);
+        }
+        return dispatcher;
+    }
+}

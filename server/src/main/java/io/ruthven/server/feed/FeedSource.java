@@ -1,0 +1,12 @@
+package io.ruthven.server.feed;
+
+import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.state.history.FillHistory;
+import java.util.function.LongUnaryOperator;
+
+/** The history up to an applied position, for any thread. {@code terms} maps each such position to its term. */
+record FeedSource(FillHistory history, long position, LongUnaryOperator terms) {
+    Watermark getWatermark(long appliedPosition) {
+        return new Watermark(appliedPosition, terms.applyAsLong(appliedPosition));
+    }
+}
