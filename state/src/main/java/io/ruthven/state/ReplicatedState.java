@@ -28,7 +28,8 @@ final class ReplicatedState {
         this.catalogs = catalogs;
         this.history = history;
         this.positions = positions;
-        this.recorder = new HistoryRecorder(history, catalogs.getLog());
+        this.recorder = new HistoryRecorder(
+                history, catalogs.getLog(), () -> catalogs.getDigests().toArray());
         this.ledger = new Ledger(catalogs, history, recorder, positions, statistics);
     }
 

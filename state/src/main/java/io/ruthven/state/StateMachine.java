@@ -266,6 +266,11 @@ public final class StateMachine {
         return log.copy();
     }
 
+    /** Returns the position of the last feed marker that this instance has applied, or 0. */
+    public long getLastMarkerPosition() {
+        return state.getRecorder().getLastMarkerPosition();
+    }
+
     public long getActivationPosition() {
         return log.getActivationPosition();
     }

@@ -26,16 +26,15 @@ public interface ChangeSink {
     /** Does {@link Attributes#withChanges} for an existing account. */
     void setAttributes(int accountId, Attributes changes);
 
-static int packScales(int quantityScale, int cashScale) {
- return cashScale << Byte.SIZE | quantityScale;
-}
+    static int packScales(int quantityScale, int cashScale) {
+        return cashScale << Byte.SIZE | quantityScale;
+    }
 
-static int getQuantityScale(int scales) {
- return scales & 0xFF;
-}
+    static int getQuantityScale(int scales) {
+        return scales & 0xFF;
+    }
 
-static int getCashScale(int scales) {
- return scales >>> Byte.SIZE;
-}
-
+    static int getCashScale(int scales) {
+        return scales >>> Byte.SIZE;
+    }
 }

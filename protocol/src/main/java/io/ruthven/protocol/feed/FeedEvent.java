@@ -1,12 +1,11 @@
 package io.ruthven.protocol.feed;
 
-import io.ruthven.protocol.command.CommandType;
-import java.util.Arrays;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.slice.Slices;
-
+import java.util.Arrays;
 
 /**
  * An applied command that concerns every subscriber, such as a cut or a change of the slice map. It lies at the
@@ -16,25 +15,25 @@ import io.ruthven.protocol.slice.Slices;
  */
 public record FeedEvent(Command command, long[] bucketDigests) {
     /** Returns whether an applied command of this type is an event. */
-public static boolean isEventType(CommandType type) {
- return switch (type) {
-  case START_SHARDING, REGISTER_SHARD, ASSIGN_COPY -> true;
-  default -> isMarkerType(type);
- };
-}
+    public static boolean isEventType(CommandType type) {
+        return switch (type) {
+            case START_SHARDING, REGISTER_SHARD, ASSIGN_COPY -> true;
+            default -> isMarkerType(type);
+        };
+    }
 
-/** Returns whether the record of an applied command of this type ends with the digests. */
-public static boolean isMarkerType(CommandType type) {
- return type == CommandType.CREATE_CUT || type == CommandType.PIN_END_OF_DAY;
-}
+    /** Returns whether the record of an applied command of this type ends with the digests. */
+    public static boolean isMarkerType(CommandType type) {
+        return type == CommandType.CREATE_CUT || type == CommandType.PIN_END_OF_DAY;
+    }
 
-public static long[] readDigests(ByteReader reader, boolean isMarker) {
- long[] digests = new long[isMarker ? Slices.BUCKET_COUNT : 0];
- Arrays.setAll(digests, bucket -> reader.readLong());
- return digests;
-}
+    public static long[] readDigests(ByteReader reader, boolean isMarker) {
+        long[] digests = new long[isMarker ? Slices.BUCKET_COUNT : 0];
+        Arrays.setAll(digests, bucket -> reader.readLong());
+        return digests;
+    }
 
-public boolean isMarker() {
+    public boolean isMarker() {
         return bucketDigests.length > 0;
     }
 

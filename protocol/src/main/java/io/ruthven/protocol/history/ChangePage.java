@@ -39,7 +39,7 @@ public record ChangePage(long nextPosition, int nextRecordIndex) {
         private final ByteWriter page;
         private final FillView fill = new FillView();
         private final FillTrailer trailer = new FillTrailer();
-private long lastPosition;
+        private long lastPosition;
         private long lastTimestampMicros;
 
         public Encoder(ByteWriter page) {
@@ -55,7 +55,7 @@ private long lastPosition;
         public void writeFill(long position, ByteReader record) {
             fill.readBody(record);
             int multiplierScale = trailer.read(record).getMultiplierScale();
-long multiplier = trailer.getUnscaledMultiplier();
+            long multiplier = trailer.getUnscaledMultiplier();
             writeHead(position, FillStamp.getTimestampMicros(record.readLong()));
             long quantity = fill.getUnscaledQuantity();
             long price = fill.getUnscaledPrice();

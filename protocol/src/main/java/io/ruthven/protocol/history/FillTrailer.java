@@ -26,6 +26,8 @@ public final class FillTrailer {
     }
 
     /**
+     * Writes a trailer.
+     *
      * @param scales from {@link #packScales}, or {@link #NO_SCALES}
      * @param firstEpochDay as in {@link ChangeDates}; omitted without scales
      */

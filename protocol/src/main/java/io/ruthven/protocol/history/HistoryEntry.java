@@ -1,6 +1,5 @@
 package io.ruthven.protocol.history;
 
-import java.math.BigDecimal;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Booking;
@@ -8,7 +7,7 @@ import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.Result;
-
+import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -57,10 +56,10 @@ public record HistoryEntry(
     }
 
     /** Advances {@code value} from the end of its tag to the command. */
-public static void skipOrigin(ByteReader value) {
- value.skip(Long.BYTES);
- value.skip(value.readVarInt(value.getRemaining()));
-}
+    public static void skipOrigin(ByteReader value) {
+        value.skip(Long.BYTES);
+        value.skip(value.readVarInt(value.getRemaining()));
+    }
 
     /** Decodes a record whose value directly follows its key. Returns null for a {@link RecordKind#CHAIN} record. */
     public static @Nullable HistoryEntry decode(
@@ -84,7 +83,8 @@ public static void skipOrigin(ByteReader value) {
     private static HistoryEntry decodeFill(long position, ByteReader record) {
         Fill fill = (Fill) CommandType.FILL.decodeBody(record);
         FillTrailer trailer = new FillTrailer().read(record);
-RowChange change = RowChange.ofExecution(fill.execution(), BigDecimal.valueOf(trailer.getUnscaledMultiplier(), trailer.getMultiplierScale()));
+        RowChange change = RowChange.ofExecution(
+                fill.execution(), BigDecimal.valueOf(trailer.getUnscaledMultiplier(), trailer.getMultiplierScale()));
         long timestampMicros = FillStamp.getTimestampMicros(record.readLong());
         String principal = record.hasRemaining() ? record.readString() : "";
         return new HistoryEntry(

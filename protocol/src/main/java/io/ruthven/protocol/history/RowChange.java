@@ -15,8 +15,8 @@ public record RowChange(int accountId, int instrumentId, BigDecimal quantity, Bi
     /** Precedes the change of a removed row. No account has this ID. */
     private static final int REMOVAL_TAG = 0;
 
-/** Two IDs, the quantity's scale and value, and the cash's scale and two words. */
-private static final int VARINT_COUNT = 7;
+    /** Two IDs, the quantity's scale and value, and the cash's scale and two words. */
+    private static final int VARINT_COUNT = 7;
 
     public RowChange {
         quantity = Decimals.normalize(quantity);
@@ -69,24 +69,24 @@ private static final int VARINT_COUNT = 7;
     }
 
     /** Advances {@code reader} to the account ID of an encoded change, and returns whether it removes its row. */
-public static boolean readRemovalTag(ByteReader reader) {
- boolean removed = reader.hasRemaining() && reader.getArray()[reader.getOffset()] == REMOVAL_TAG;
- reader.skip(removed ? 1 : 0);
- return removed;
-}
+    public static boolean readRemovalTag(ByteReader reader) {
+        boolean removed = reader.hasRemaining() && reader.getArray()[reader.getOffset()] == REMOVAL_TAG;
+        reader.skip(removed ? 1 : 0);
+        return removed;
+    }
 
-/** Advances {@code reader} over an encoded change, without allocation. */
-public static void skip(ByteReader reader) {
- readRemovalTag(reader);
- for (int index = 0; index < VARINT_COUNT; index++) {
-  reader.readVarLong();
- }
-}
+    /** Advances {@code reader} over an encoded change, without allocation. */
+    public static void skip(ByteReader reader) {
+        readRemovalTag(reader);
+        for (int index = 0; index < VARINT_COUNT; index++) {
+            reader.readVarLong();
+        }
+    }
 
-static RowChange decode(ByteReader reader) {
-boolean removed = readRemovalTag(reader);
-return new RowChange(
-reader.readVarInt(Integer.MAX_VALUE),
+    static RowChange decode(ByteReader reader) {
+        boolean removed = readRemovalTag(reader);
+        return new RowChange(
+                reader.readVarInt(Integer.MAX_VALUE),
                 reader.readVarInt(Integer.MAX_VALUE),
                 Decimals.readDecimal(reader),
                 Decimals.readCash(reader),

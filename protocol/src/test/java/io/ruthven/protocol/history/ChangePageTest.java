@@ -29,8 +29,9 @@ class ChangePageTest {
         ByteWriter record = new ByteWriter();
         Fill.of(new FillId(LocalDate.of(2027, 1, 4), 1, "fill"), 3, 4, quantity, price)
                 .encodeBody(record);
-        FillTrailer.write(record, Decimals.getUnscaledLong(multiplier), multiplier.scale(), FillTrailer.packScales(18, 18), 7);
-record.writeLong(FillStamp.pack(900, 2));
+        FillTrailer.write(
+                record, Decimals.getUnscaledLong(multiplier), multiplier.scale(), FillTrailer.packScales(18, 18), 7);
+        record.writeLong(FillStamp.pack(900, 2));
         RowChange removal = new RowChange(1, 2, BigDecimal.ONE, BigDecimal.TEN, true);
         ByteWriter page = new ByteWriter();
         ChangePage.Encoder encoder = new ChangePage.Encoder(page);

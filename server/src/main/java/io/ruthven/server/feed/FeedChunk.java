@@ -13,7 +13,12 @@ import org.jspecify.annotations.Nullable;
  * @param event the command that ends the chunk
  */
 @SuppressWarnings("ArrayRecordComponent")
-record FeedChunk(FeedOffset start, FeedOffset end, byte[] bytes, int[] bucketOffsets, @Nullable FeedEvent event) {
+record FeedChunk(
+        FeedOffset start,
+        FeedOffset end,
+        byte[] bytes,
+        int[] bucketOffsets,
+        @Nullable FeedEvent event) {
     private static final int OVERHEAD_BYTES = 4 << 10;
 
     int getMemoryBytes() {

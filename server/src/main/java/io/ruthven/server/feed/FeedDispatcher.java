@@ -86,7 +86,8 @@ final class FeedDispatcher {
             scans.cancelWaitingScans();
         }
         scans.startScans();
-        cache.evictChunks(subscribers.stream().map(Subscriber::getOffset).sorted().toList());
+        cache.evictChunks(
+                subscribers.stream().map(Subscriber::getOffset).sorted().toList());
     }
 
     private void serveSubscriber(Subscriber subscriber, FeedSource current) {
@@ -94,7 +95,9 @@ final class FeedDispatcher {
         if (!subscriber.isWritable()) {
             return;
         }
-        if (offset.position() <= current.position() && !isLate(subscriber, current) && cache.findChunk(offset) == null) {
+        if (offset.position() <= current.position()
+                && !isLate(subscriber, current)
+                && cache.findChunk(offset) == null) {
             acceptOutcome(
                     scans.runScanNow(new Scan(current.history(), offset, cache.limitScan(offset, current.position()))));
         }
@@ -133,8 +136,8 @@ final class FeedDispatcher {
                 .distinct()
                 .count();
         long readAheadCount = limits.scanThreadCount() / Math.max(1, groupCount);
-        long lastPosition = Math.min(
-                current.position(), getScanEnd(firstOffset) + readAheadCount * limits.scanPositionCount());
+        long lastPosition =
+                Math.min(current.position(), getScanEnd(firstOffset) + readAheadCount * limits.scanPositionCount());
         for (FeedOffset offset = firstOffset; offset.position() <= lastPosition; ) {
             FeedChunk chunk = cache.findChunk(offset);
             Scan scan = chunk == null ? scans.findScan(offset) : null;
@@ -156,7 +159,8 @@ final class FeedDispatcher {
     private void acceptOutcome(Outcome outcome) {
         cache.addChunks(outcome.chunks());
         if (outcome.failure() != null) {
-            removeSubscribers(subscriber -> subscriber.getOffset().equals(outcome.scan().start()), outcome.failure());
+            removeSubscribers(
+                    subscriber -> subscriber.getOffset().equals(outcome.scan().start()), outcome.failure());
         }
     }
 

@@ -27,7 +27,8 @@ final class ScanScheduler {
     }
 
     /** It has chunks or a failure. */
-    record Outcome(Scan scan, List<FeedChunk> chunks, @Nullable Failure failure) {}
+    record Outcome(
+            Scan scan, List<FeedChunk> chunks, @Nullable Failure failure) {}
 
     private final FeedLimits limits;
     private final Executor owner;
@@ -39,7 +40,8 @@ final class ScanScheduler {
     private final Queue<ChunkScanner> idleScanners = new ArrayDeque<>();
     private long startedCount;
 
-    ScanScheduler(FeedLimits limits, Executor owner, Executor threads, Runnable yieldCore, Consumer<Outcome> onOutcome) {
+    ScanScheduler(
+            FeedLimits limits, Executor owner, Executor threads, Runnable yieldCore, Consumer<Outcome> onOutcome) {
         this.limits = limits;
         this.owner = owner;
         this.threads = threads;
@@ -110,7 +112,8 @@ final class ScanScheduler {
         } catch (HistoryDeletedException e) {
             return new Outcome(scan, List.of(), new Failure(ErrorCode.NOT_FOUND, String.valueOf(e.getMessage())));
         } catch (RuntimeException e) {
-            return new Outcome(scan, List.of(), RequestFailedException.fromCause(e).toFailure());
+            return new Outcome(
+                    scan, List.of(), RequestFailedException.fromCause(e).toFailure());
         }
     }
 }

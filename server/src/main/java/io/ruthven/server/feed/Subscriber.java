@@ -34,7 +34,11 @@ final class Subscriber {
         this.connectionLoop = connectionLoop;
         this.responder = responder;
         sliceCount = request.sliceCount();
-        slices = request.slices().stream().mapToInt(slice -> slice).sorted().distinct().toArray();
+        slices = request.slices().stream()
+                .mapToInt(slice -> slice)
+                .sorted()
+                .distinct()
+                .toArray();
         afterPosition = request.after().position();
         offset = FeedOffset.after(afterPosition);
     }
@@ -77,7 +81,10 @@ final class Subscriber {
             for (int slice : slices) {
                 byteCount += chunk.countBytes(slice, sliceCount);
             }
-            if (byteCount >= maxBytes || event != null || offset.isWithinCommand() || chunk.start().isWithinCommand()) {
+            if (byteCount >= maxBytes
+                    || event != null
+                    || offset.isWithinCommand()
+                    || chunk.start().isWithinCommand()) {
                 break;
             }
         }
@@ -85,8 +92,8 @@ final class Subscriber {
             return;
         }
         boolean isComplete = chunks.isEmpty() || !offset.isWithinCommand();
-        Watermark end = source.getWatermark(
-                chunks.isEmpty() ? afterPosition : offset.position() - (isComplete ? 1 : 0));
+        Watermark end =
+                source.getWatermark(chunks.isEmpty() ? afterPosition : offset.position() - (isComplete ? 1 : 0));
         PendingPage page = new PendingPage(afterPosition, end, isComplete, chunks, byteCount, event);
         afterPosition = isComplete ? end.position() : afterPosition;
         isWritable = false;

@@ -1,11 +1,10 @@
 package io.ruthven.server.history;
 
-
-import io.ruthven.protocol.command.Booking;
-import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.CloseDates;
+import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.history.HistoryEntry;
@@ -24,9 +23,9 @@ final class PageBuilder {
     private static final int MAX_CHANGE_COUNT = 1 << 15;
 
     /** The state machine version of the previous release, whose clients share this release's protocol version. */
-private static final int OLDEST_CLIENT_VERSION = 3;
+    private static final int OLDEST_CLIENT_VERSION = 3;
 
-private final HistoryFilter filter;
+    private final HistoryFilter filter;
     private final PageEncoder encoder;
     private final int skippedRecordCount;
     private final boolean splitsPositions;
@@ -82,11 +81,12 @@ private final HistoryFilter filter;
     }
 
     /** A genesis holds the secret hash seed. Clients of version 3 cannot decode a newer type, and only a booking has changes. */
-private static boolean isVisibleToClients(Command command) {
- return command instanceof Booking || !(command instanceof Genesis || command.getType().getMinVersion() > OLDEST_CLIENT_VERSION);
-}
+    private static boolean isVisibleToClients(Command command) {
+        return command instanceof Booking
+                || !(command instanceof Genesis || command.getType().getMinVersion() > OLDEST_CLIENT_VERSION);
+    }
 
-private void offerEntry(HistoryRecord record, boolean matchesDate) {
+    private void offerEntry(HistoryRecord record, boolean matchesDate) {
         HistoryEntry entry = HistoryRecorder.decodeEntry(record);
         if (entry == null || !isVisibleToClients(entry.command())) {
             return;

@@ -22,6 +22,7 @@ import io.ruthven.runtime.ConnectionHandler;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
 import io.ruthven.server.cut.CutService;
+import io.ruthven.server.feed.FeedService;
 import io.ruthven.server.history.HistoryService;
 import io.ruthven.server.learner.LearnerNode;
 import io.ruthven.server.learner.LogFeed;
@@ -78,6 +79,7 @@ public final class Sequencer {
     private final RaftMembership membership;
     private final ReplicaRole role;
     private final LogFeed feed;
+    private final FeedService sliceFeed;
     private final Proposals proposals;
     private final GrowthThrottle throttle;
     private final Applier applier;
@@ -163,6 +165,7 @@ public final class Sequencer {
 
         control = new ControlService(raft, applier, proposals.getResends(), internalCommands, store, role);
         feed = new LogFeed(environment.toLearnerEnvironment(), raft, barriers::runAfterReadIndex, role::listPathIds);
+        sliceFeed = new FeedService(platform, environment.loop(), raft, applier, barriers);
     }
 
     /**
@@ -199,6 +202,10 @@ public final class Sequencer {
 
     public CutService getCutService() {
         return cuts;
+    }
+
+    public FeedService getSliceFeed() {
+        return sliceFeed;
     }
 
     public LogFeed getLogFeed() {
@@ -280,6 +287,7 @@ public final class Sequencer {
         for (int index = 0; index < subscribers.size(); index++) {
             subscribers.get(index).outbox.flush();
         }
+        sliceFeed.publishPosition();
         queries.releaseReads();
         feed.sendPages(nowNs);
         return madeProgress || raft.getCommitIndex() > commitIndex || hasLeaderChanged() || proposals.hasDecidedEntry();

@@ -192,6 +192,8 @@ final class Session extends RequestSession {
             sequencer.getCutService().getManifest(manifest, responder);
         } else if (request instanceof Request.SubscribeToLog subscribe) {
             sequencer.getLogFeed().addSubscription(subscribe.afterIndex(), owner.loop, responder);
+        } else if (request instanceof Request.SubscribeToFeed subscribe) {
+            sequencer.getSliceFeed().addSubscription(subscribe, owner.loop, responder);
         } else if (request instanceof Request.GetReadIndex) {
             owner.toSequencer.execute(() -> sequencer.getLogFeed().answerReadIndex(responder));
         } else if (request instanceof Request.ListFiles list) {

@@ -136,7 +136,7 @@ final class Transaction implements Booking.Visitor {
             }
         } else if (original.command() instanceof OpeningPosition opening) {
             negateChanges(reversal, original, originalId.getEpochDay() - 1);
-changes.markOpeningAsCleared(originalId.getEpochDay());
+            changes.markOpeningAsCleared(originalId.getEpochDay());
             commitActions.add(() -> context.positions()
                     .clearOpening(opening.accountId(), opening.instrumentId(), originalId.getEpochDay()));
         } else {

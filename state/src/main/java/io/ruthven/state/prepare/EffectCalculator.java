@@ -1,16 +1,16 @@
 package io.ruthven.state.prepare;
 
-import java.util.function.BooleanSupplier;
 import io.ruthven.rows.collection.KeyIndexer;
+import java.util.function.BooleanSupplier;
 
 /** Computes, on the sequencer, the effects that {@link FillResolver} has left out. A result is valid until the next call. */
 public final class EffectCalculator {
     private final ReferenceView reference;
-private final BooleanSupplier isHistorySelfContained;
+    private final BooleanSupplier isHistorySelfContained;
     private final FillEffects effects = new FillEffects(new FillList());
 
     public EffectCalculator(ReferenceView reference, BooleanSupplier isHistorySelfContained) {
-this.isHistorySelfContained = isHistorySelfContained;
+        this.isHistorySelfContained = isHistorySelfContained;
         this.reference = reference;
     }
 
@@ -30,15 +30,16 @@ this.isHistorySelfContained = isHistorySelfContained;
     }
 
     /**
- * Does {@link #computeAmounts} and encodes the records, unless the batch already has the effects. Another thread cannot
- * know the version under which a batch will apply, so those always have the newest layout.
- */
-public FillEffects getOrComputeEffects(PreparedBatch batch, int start, int end) {
-boolean hasScales = isHistorySelfContained.getAsBoolean();
-if (hasScales && end <= batch.getEffects().getEnd()) {
+     * Does {@link #computeAmounts} and encodes the records, unless the batch already has the effects. Another thread cannot
+     * know the version under which a batch will apply, so those always have the newest layout.
+     */
+    public FillEffects getOrComputeEffects(PreparedBatch batch, int start, int end) {
+        boolean hasScales = isHistorySelfContained.getAsBoolean();
+        if (hasScales && end <= batch.getEffects().getEnd()) {
             return batch.getEffects();
         }
-        computeAmounts(batch.getFills(), start, end).encodeRecords(batch.getBuffer(), reference.instruments(), hasScales);
-return effects;
+        computeAmounts(batch.getFills(), start, end)
+                .encodeRecords(batch.getBuffer(), reference.instruments(), hasScales);
+        return effects;
     }
 }

@@ -1,10 +1,9 @@
 package io.ruthven.state.prepare;
 
-import io.ruthven.protocol.history.ChangeDates;
-import io.ruthven.protocol.history.FillTrailer;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.cut.RowKey;
-
+import io.ruthven.protocol.history.ChangeDates;
+import io.ruthven.protocol.history.FillTrailer;
 import io.ruthven.protocol.number.Decimals;
 import io.ruthven.protocol.slice.RowDigest;
 import io.ruthven.rows.collection.Prefetch;
@@ -88,9 +87,17 @@ public final class FillEffects implements RecordBatch {
             records.reserve(GAP_BYTES);
             records.setLength(records.getLength() + GAP_BYTES);
             records.writeRaw(bodies, fills.getKeyOffset(index), fills.getBodyLength(index));
-            int scales = hasScales ? FillTrailer.packScales(instruments.getQuantityScale(instrument), instruments.getPriceScale(instrument)) : FillTrailer.NO_SCALES;
-FillTrailer.write(records, instruments.getUnscaledMultiplier(instrument), instruments.getMultiplierScale(instrument), scales, ChangeDates.NO_DAY);
-records.writeLong(0);
+            int scales = hasScales
+                    ? FillTrailer.packScales(
+                            instruments.getQuantityScale(instrument), instruments.getPriceScale(instrument))
+                    : FillTrailer.NO_SCALES;
+            FillTrailer.write(
+                    records,
+                    instruments.getUnscaledMultiplier(instrument),
+                    instruments.getMultiplierScale(instrument),
+                    scales,
+                    ChangeDates.NO_DAY);
+            records.writeLong(0);
             fields[(index - start) * FIELD_COUNT + INSTRUMENT_AND_RECORD_END] |= records.getLength();
         }
     }

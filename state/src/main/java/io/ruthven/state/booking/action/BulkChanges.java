@@ -1,12 +1,12 @@
 package io.ruthven.state.booking.action;
 
-import io.ruthven.protocol.history.ChangeDates;
 import io.ruthven.protocol.command.BackOfficeBooking;
 import io.ruthven.protocol.command.CorporateAction;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Retirement;
+import io.ruthven.protocol.history.ChangeDates;
 import io.ruthven.protocol.history.EncodedChanges;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.state.booking.context.BookingContext;
@@ -107,7 +107,13 @@ public final class BulkChanges {
             Arrays.stream(removedAccountIds).forEach(context.catalogs().getReference()::recordRetiredRow);
         }
         context.recorder().recordAnnotation(booking, changes, unitsEpochDay, 0);
-        context.recorder().recordBooking(booking, result, principal, changes, ChangeDates.of(booking.id().getEpochDay()));
+        context.recorder()
+                .recordBooking(
+                        booking,
+                        result,
+                        principal,
+                        changes,
+                        ChangeDates.of(booking.id().getEpochDay()));
         context.countEntry(booking, false);
         continuations.commitChecked(result, principal);
     }

@@ -118,16 +118,16 @@ public record BookingContext(
 
     public Delta convertToDelta(RowChange change, Booking booking) {
         return Delta.of(change, requireInstrument(change.instrumentId()), getRowDate(booking));
-}
+    }
 
-/** Returns the date that the changes of {@code booking} give their rows. */
-int getRowDate(Booking booking) {
-int epochDay = booking.id().getEpochDay();
-if (booking instanceof OpeningPosition) {
-return isVersion1() ? epochDay - 1 : RowDates.encodeOpening(epochDay);
-}
-return epochDay;
-}
+    /** Returns the date that the changes of {@code booking} give their rows. */
+    int getRowDate(Booking booking) {
+        int epochDay = booking.id().getEpochDay();
+        if (booking instanceof OpeningPosition) {
+            return isVersion1() ? epochDay - 1 : RowDates.encodeOpening(epochDay);
+        }
+        return epochDay;
+    }
 
     /** Returns whether the rules of state machine version 1 are still active. They must never change. */
     public boolean isVersion1() {

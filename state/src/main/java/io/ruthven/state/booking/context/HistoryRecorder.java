@@ -1,9 +1,5 @@
 package io.ruthven.state.booking.context;
 
-import io.ruthven.protocol.history.ChangeDates;
-import io.ruthven.protocol.history.FillTrailer;
-import io.ruthven.protocol.command.InstrumentUnits;
-import io.ruthven.protocol.command.Feature;
 import static io.ruthven.state.history.PreloadedRecords.BOOKING_REVISION;
 
 import io.ruthven.protocol.ByteReader;
@@ -13,12 +9,18 @@ import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandType;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
+import io.ruthven.protocol.command.InstrumentUnits;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.cut.CutRoot;
+import io.ruthven.protocol.feed.FeedEvent;
+import io.ruthven.protocol.history.ChangeDates;
 import io.ruthven.protocol.history.EncodedChanges;
+import io.ruthven.protocol.history.FillTrailer;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.RecordKind;
 import io.ruthven.protocol.number.Decimals;
@@ -31,12 +33,14 @@ import io.ruthven.state.prepare.FillEffects;
 import io.ruthven.state.prepare.PreparedBatch;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writes and finds typed records in the fill history, at the current log position. */
@@ -57,16 +61,18 @@ public final class HistoryRecorder {
 
     private final FillHistory history;
     private final LogState log;
+    private final Supplier<long[]> bucketDigests;
     private final ByteWriter record = new ByteWriter();
     private final long[] prefetchedHashes = new long[4];
     private final RecentFills recentFills = new RecentFills();
     private final List<BufferedChain> bufferedChains = new ArrayList<>();
     private boolean isBuffering;
     private int maxEpochDay = NO_DATE;
-private long lastMarkerPosition;
+    private long lastMarkerPosition;
     private @Nullable PreloadedRecords preloadedRecords;
 
-    public HistoryRecorder(FillHistory history, LogState log) {
+    public HistoryRecorder(FillHistory history, LogState log, Supplier<long[]> bucketDigests) {
+        this.bucketDigests = bucketDigests;
         this.history = history;
         this.log = log;
     }
@@ -82,6 +88,10 @@ private long lastMarkerPosition;
             record.clear();
             writeEntryHead(member, result, principal);
             HistoryEntry.writeTail(record, namedRows, 0, false);
+            if (result.status() == Status.APPLIED && FeedEvent.isMarkerType(member.getType()) && isSelfContained()) {
+                Arrays.stream(bucketDigests.get()).forEach(record::writeLong);
+                lastMarkerPosition = log.getPosition();
+            }
             appendRecord(NO_DATE, 0);
         }
     }
@@ -123,27 +133,30 @@ private long lastMarkerPosition;
     }
 
     /** Returns whether new records have all that {@code ChangeExtractor} needs. */
-public boolean isSelfContained() {
- return log.hasFeature(Feature.SELF_CONTAINED_HISTORY);
-}
+    public boolean isSelfContained() {
+        return log.hasFeature(Feature.SELF_CONTAINED_HISTORY);
+    }
 
-/** Returns the position of the last marker that this instance has recorded, or 0. */
-public long getLastMarkerPosition() {
- return lastMarkerPosition;
-}
+    /** Returns the position of the last marker that this instance has recorded, or 0. */
+    public long getLastMarkerPosition() {
+        return lastMarkerPosition;
+    }
 
-void recordFill(Fill fill, InstrumentUnits units, int firstEpochDay, long stamp) {
+    void recordFill(Fill fill, InstrumentUnits units, int firstEpochDay, long stamp) {
         record.clear();
         fill.encodeBody(record);
         BigDecimal multiplier = units.multiplier();
-int scales = isSelfContained() ? FillTrailer.packScales(units.quantityScale(), units.priceScale()) : FillTrailer.NO_SCALES;
-FillTrailer.write(record, Decimals.getUnscaledLong(multiplier), multiplier.scale(), scales, firstEpochDay);
-record.writeLong(stamp);
+        int scales = isSelfContained()
+                ? FillTrailer.packScales(units.quantityScale(), units.priceScale())
+                : FillTrailer.NO_SCALES;
+        FillTrailer.write(record, Decimals.getUnscaledLong(multiplier), multiplier.scale(), scales, firstEpochDay);
+        record.writeLong(stamp);
         appendRecord(fill.id().getEpochDay(), fill.id().toBytes().length);
     }
 
     /** Records an applied booking other than a fill under its identity. */
-    public void recordBooking(Booking booking, Result result, String principal, EncodedChanges changes, ChangeDates dates) {
+    public void recordBooking(
+            Booking booking, Result result, String principal, EncodedChanges changes, ChangeDates dates) {
         int keyLength = writeBookingKey(booking.id());
         writeEntryHead(booking, result, principal);
         HistoryEntry.writeTail(record, changes, 0, false);
@@ -151,12 +164,18 @@ record.writeLong(stamp);
             Decimals.writeDecimal(record, cancel.quantity());
         }
         writeDatesAndScales(changes, 0, dates);
-appendRecord(booking.id().getEpochDay(), keyLength);
-recordContinuations(booking, result, principal, changes, dates, 1);
+        appendRecord(booking.id().getEpochDay(), keyLength);
+        recordContinuations(booking, result, principal, changes, dates, 1);
     }
 
     /** Records the chunks of {@code changes} from {@code firstChunk} on. Chunk 0 exists even without a change. */
-    void recordContinuations(Booking booking, Result result, String principal, EncodedChanges changes, ChangeDates dates, int firstChunk) {
+    void recordContinuations(
+            Booking booking,
+            Result result,
+            String principal,
+            EncodedChanges changes,
+            ChangeDates dates,
+            int firstChunk) {
         int chunkCount = Math.max(1, changes.getChunkCount());
         if (firstChunk >= chunkCount) {
             return;
@@ -167,7 +186,7 @@ recordContinuations(booking, result, principal, changes, dates, 1);
         for (int chunkIndex = firstChunk; chunkIndex < chunkCount; chunkIndex++) {
             record.setLength(headLength);
             HistoryEntry.writeTail(record, changes, chunkIndex, true);
-writeDatesAndScales(changes, chunkIndex, dates);
+            writeDatesAndScales(changes, chunkIndex, dates);
             appendRecord(booking.id().getEpochDay(), 0);
         }
     }
@@ -380,13 +399,13 @@ writeDatesAndScales(changes, chunkIndex, dates);
     }
 
     private void writeDatesAndScales(EncodedChanges changes, int chunkIndex, ChangeDates dates) {
- if (isSelfContained() && changes.getChunkCount() > 0) {
-  dates.encode(record);
-  changes.writeScales(chunkIndex, record);
- }
-}
+        if (isSelfContained() && changes.getChunkCount() > 0) {
+            dates.encode(record);
+            changes.writeScales(chunkIndex, record);
+        }
+    }
 
-private static String truncatePrincipal(String principal) {
+    private static String truncatePrincipal(String principal) {
         return principal.substring(0, Math.min(principal.length(), MAX_PRINCIPAL_LENGTH));
     }
 

@@ -1,13 +1,13 @@
 package io.ruthven.state.booking.context;
 
-import io.ruthven.protocol.command.InstrumentUnits;
-import io.ruthven.protocol.history.ChangeDates;
 import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.InstrumentUnits;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Split;
+import io.ruthven.protocol.history.ChangeDates;
 import io.ruthven.protocol.history.EncodedChanges;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.protocol.number.Int128;
@@ -18,7 +18,12 @@ import java.util.List;
 /** The row changes of a {@link Transaction}, as the history entries that will record them. */
 public final class StagedChanges {
     private record Entry(
-            Booking booking, List<RowChange> changes, ChangeDates dates, boolean isContinuation, int unitsEpochDay, long actionPosition) {}
+            Booking booking,
+            List<RowChange> changes,
+            ChangeDates dates,
+            boolean isContinuation,
+            int unitsEpochDay,
+            long actionPosition) {}
 
     private final BookingContext context;
     private final List<Entry> entries = new ArrayList<>();
@@ -32,14 +37,15 @@ public final class StagedChanges {
     /** Stages a new booking, whose quantities are in the units of {@code unitsEpochDay}. */
     public void addBooking(Booking booking, List<RowChange> changes, int unitsEpochDay) {
         addEntry(booking, changes, unitsEpochDay, false, true);
-}
+    }
 
-/** Makes the entry of the only staged booking record that it reverses an opening position of {@code epochDay}. */
-public void markOpeningAsCleared(int epochDay) {
- Entry entry = entries.get(0);
- ChangeDates dates = new ChangeDates(entry.dates().tradeDate(), entry.dates().firstEpochDay(), epochDay);
- entries.set(0, new Entry(entry.booking(), entry.changes(), dates, false, entry.unitsEpochDay(), 0));
-}
+    /** Makes the entry of the only staged booking record that it reverses an opening position of {@code epochDay}. */
+    public void markOpeningAsCleared(int epochDay) {
+        Entry entry = entries.get(0);
+        ChangeDates dates =
+                new ChangeDates(entry.dates().tradeDate(), entry.dates().firstEpochDay(), epochDay);
+        entries.set(0, new Entry(entry.booking(), entry.changes(), dates, false, entry.unitsEpochDay(), 0));
+    }
 
     /** Stages further changes of a booking that was applied earlier. */
     public void addContinuation(Booking booking, List<RowChange> changes, int unitsEpochDay) {
@@ -57,7 +63,13 @@ public void markOpeningAsCleared(int epochDay) {
     public void addActionChange(DatedChange dated) {
         RowChange change = dated.change();
         deltas.add(Delta.of(change, context.requireInstrument(change.instrumentId()), dated.getEpochDay()));
-        entries.add(new Entry(dated.booking(), List.of(change), ChangeDates.of(dated.getEpochDay()), true, dated.unitsEpochDay(), dated.actionPosition()));
+        entries.add(new Entry(
+                dated.booking(),
+                List.of(change),
+                ChangeDates.of(dated.getEpochDay()),
+                true,
+                dated.unitsEpochDay(),
+                dated.actionPosition()));
     }
 
     public void addAll(StagedChanges other) {
@@ -92,12 +104,15 @@ public void markOpeningAsCleared(int epochDay) {
             int unitsEpochDay,
             boolean isContinuation,
             boolean appliesSplits) {
-        
+
         int epochDay = booking.id().getEpochDay();
         int firstEpochDay = Math.min(epochDay, Math.max(unitsEpochDay, context.getOriginalEpochDay(booking.id())));
-        ChangeDates dates = new ChangeDates(context.getRowDate(booking), firstEpochDay < epochDay ? firstEpochDay : ChangeDates.NO_DAY, ChangeDates.NO_DAY);
-entries.add(new Entry(booking, changes, dates, isContinuation, unitsEpochDay, 0));
-for (RowChange change : changes) {
+        ChangeDates dates = new ChangeDates(
+                context.getRowDate(booking),
+                firstEpochDay < epochDay ? firstEpochDay : ChangeDates.NO_DAY,
+                ChangeDates.NO_DAY);
+        entries.add(new Entry(booking, changes, dates, isContinuation, unitsEpochDay, 0));
+        for (RowChange change : changes) {
             deltas.add(context.convertToDelta(change, booking));
             if (firstEpochDay < epochDay) {
                 // The row's first trade date keeps an opening position from repeating the rebooked trade.
@@ -138,12 +153,12 @@ for (RowChange change : changes) {
     }
 
     private EncodedChanges encodeChanges(List<RowChange> changes) {
- EncodedChanges encoded = new EncodedChanges();
- changes.forEach(change -> encoded.addAppliedChange(change, context.requireInstrument(change.instrumentId())));
- return encoded;
-}
+        EncodedChanges encoded = new EncodedChanges();
+        changes.forEach(change -> encoded.addAppliedChange(change, context.requireInstrument(change.instrumentId())));
+        return encoded;
+    }
 
-private void recordEntry(Entry entry, Result result, String principal) {
+    private void recordEntry(Entry entry, Result result, String principal) {
         HistoryRecorder recorder = context.recorder();
         if (entry.isContinuation()) {
             EncodedChanges encoded = encodeChanges(entry.changes());
@@ -151,7 +166,11 @@ private void recordEntry(Entry entry, Result result, String principal) {
             recorder.recordContinuations(entry.booking(), result, principal, encoded, entry.dates(), 0);
         } else if (entry.booking() instanceof Fill fill) {
             InstrumentUnits units = context.requireInstrument(fill.execution().instrumentId());
-recorder.recordFill(fill, units, entry.dates().firstEpochDay(), context.attribution().createStamp());
+            recorder.recordFill(
+                    fill,
+                    units,
+                    entry.dates().firstEpochDay(),
+                    context.attribution().createStamp());
             List<RowChange> otherChanges =
                     entry.changes().subList(1, entry.changes().size());
             if (!otherChanges.isEmpty() || context.attribution().needsEntry()) {
