@@ -22,6 +22,7 @@
     <module>history</module>
     <module>client</module>
     <module>server</module>
+    <module>shard</module>
     <module>http</module>
     <module>csv</module>
     <module>export</module>

@@ -15,7 +15,7 @@ public record ClusterStatus(
     /** Returns the highest state machine version that a serving replica has activated. */
     public OptionalInt findStateMachineVersion() {
         return replicas.stream()
-                .filter(ReplicaStatus::isServing)
+                .filter(replica -> replica.isServing() && replica.role() != ReplicaStatus.Role.SHARD)
                 .mapToInt(ReplicaStatus::stateMachineVersion)
                 .max();
     }
@@ -25,7 +25,7 @@ public record ClusterStatus(
      * replicas of release 0.1.0 or learners without a source answered.
      */
     public Optional<ClusterHealth> findHealth() {
-        if (replicas.isEmpty()) {
+        if (replicas.stream().allMatch(replica -> replica.role() == ReplicaStatus.Role.SHARD)) {
             return Optional.of(new ClusterHealth(
                     ClusterHealth.Availability.NO_QUORUM,
                     "Start the replicas, or reconnect this machine to them.",

@@ -4,6 +4,7 @@ import static io.ruthven.client.ClusterSessions.createHistory;
 
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.config.LearnerAddress;
+import io.ruthven.client.config.ShardAddress;
 import io.ruthven.client.cut.CutClient;
 import io.ruthven.client.history.HistoryClient;
 import io.ruthven.client.transport.BulkConnector;
@@ -347,12 +348,15 @@ public final class RuthvenClient implements AutoCloseable {
         return runQuery(query, 0, Function.identity());
     }
 
-    /** Like {@link #getStatus}, and includes the learners unless this client is restricted to some replicas. */
+    /** Like {@link #getStatus}, and includes the learners and shard servers unless this client is restricted to some replicas. */
     public CompletableFuture<ClusterStatus> getStatusWithLearners() {
-        List<Integer> learnerIds = settings.isPinned()
+        List<Integer> otherIds = settings.isPinned()
                 ? List.of()
-                : config.getLearners().stream().map(LearnerAddress::getId).toList();
-        return calls.startCall(() -> administration.getStatus(learnerIds));
+                : Stream.concat(
+                                config.getLearners().stream().map(LearnerAddress::getId),
+                                config.getShards().stream().map(ShardAddress::getId))
+                        .toList();
+        return calls.startCall(() -> administration.getStatus(otherIds));
     }
 
     /** Asks every voter for its status. One that does not answer within 3 seconds counts as unreachable. */

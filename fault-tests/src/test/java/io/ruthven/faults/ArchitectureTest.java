@@ -49,7 +49,7 @@ class ArchitectureTest {
             "storage.file.DiskFile");
 
     private static final DescribedPredicate<JavaClass> ARE_SIMULATED = resideInAnyPackage(
-                    formatPackages("protocol consensus storage rows state history client server"))
+                    formatPackages("protocol consensus storage rows state history client server shard"))
             .and(resideOutsideOfPackages("..server.warmup"))
             .and(describe(
                     "are not adapters",
@@ -79,13 +79,14 @@ class ArchitectureTest {
         "history, protocol runtime rows state storage",
         "client, protocol runtime",
         "server, protocol runtime consensus storage rows state history client",
+        "shard, protocol runtime storage rows client server",
         "http, protocol runtime consensus client server csv",
         "export, protocol csv",
         "risk, protocol csv export",
         "eod, protocol runtime client csv export risk",
         "fix, protocol runtime client csv",
         "loadgen, protocol runtime client",
-        "cli, protocol runtime storage rows state client server http csv export risk eod fix loadgen"
+        "cli, protocol runtime storage rows state client server shard http csv export risk eod fix loadgen"
     })
     void moduleUsesOnlyItsListedModules(String module, String allowedModules) {
         String[] allowedPackages = formatPackages(module + " " + allowedModules);
@@ -147,8 +148,9 @@ class ArchitectureTest {
                 .resideOutsideOfPackages("..cli.backup", "..cli.cluster", "..cli.local", "..cli.security")
                 .should()
                 // The load generator runs with the JVM options of a replica, which need this class.
-                .dependOnClassesThat(resideInAnyPackage(formatPackages("server history state rows storage consensus"))
-                        .and(DescribedPredicate.not(JavaClass.Predicates.simpleName("HeapTuning"))))
+                .dependOnClassesThat(
+                        resideInAnyPackage(formatPackages("server shard history state rows storage consensus"))
+                                .and(DescribedPredicate.not(JavaClass.Predicates.simpleName("HeapTuning"))))
                 .check(CLASSES);
     }
 

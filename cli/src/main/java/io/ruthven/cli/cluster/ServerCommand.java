@@ -3,14 +3,18 @@ package io.ruthven.cli.cluster;
 import ch.qos.logback.classic.Logger;
 import io.ruthven.cli.framework.ConfigFileCommand;
 import io.ruthven.cli.framework.ExitStatus;
+import io.ruthven.client.config.ClusterProperties;
 import io.ruthven.http.HttpService;
 import io.ruthven.http.ReplicaMetrics;
 import io.ruthven.server.process.ReplicaProcess;
+import io.ruthven.server.process.ServerProcess;
+import io.ruthven.shard.ShardProcess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -19,11 +23,12 @@ import picocli.CommandLine.Option;
 /** {@code ruthven server}. */
 @Command(
         name = "server",
-        description = "Run one replica in the foreground. On SIGTERM a leader first transfers leadership.")
+        description =
+                "Run one replica or shard server in the foreground. On SIGTERM a leader first transfers leadership.")
 public final class ServerCommand extends ConfigFileCommand {
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(3);
 
-    @Option(names = "--id", required = true, paramLabel = "K", description = "This replica's ID.")
+    @Option(names = "--id", required = true, paramLabel = "K", description = "This server's ID.")
     private int replicaId;
 
     @Option(
@@ -37,13 +42,31 @@ public final class ServerCommand extends ConfigFileCommand {
     @Option(names = "--parent-pid", hidden = true)
     private @Nullable Long parentPid;
 
+    /** Set for the shard servers of a local cluster, which share their machine. */
+    @Option(names = "--core-count", hidden = true)
+    private int coreCount = Runtime.getRuntime().availableProcessors();
+
     @Override
     protected ExitStatus runCommand() throws IOException {
+        if (ClusterProperties.readFile(configFile).topology().hasShard(replicaId)) {
+            awaitExit(startProcess(() -> ShardProcess.start(configFile, replicaId, dataDirectory, coreCount)));
+            return ExitStatus.SUCCESS;
+        }
         ReplicaMetrics metrics = new ReplicaMetrics();
+        ReplicaProcess process =
+                startProcess(() -> ReplicaProcess.start(configFile, replicaId, dataDirectory, metrics));
+        try (HttpService ignored = HttpService.start(replicaId, process, metrics, dataDirectory)) {
+            process.startWarmUp(ReplicaMetrics::new);
+            awaitExit(process);
+        }
+        return ExitStatus.SUCCESS;
+    }
+
+    private static <T extends ServerProcess> T startProcess(Supplier<T> starter) {
         LogQueue logQueue = new LogQueue((Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME));
-        ReplicaProcess process;
+        T process;
         try {
-            process = ReplicaProcess.start(configFile, replicaId, dataDirectory, metrics);
+            process = starter.get();
         } catch (RuntimeException e) {
             logQueue.close();
             throw e;
@@ -53,11 +76,11 @@ public final class ServerCommand extends ConfigFileCommand {
                         failure -> haltProcess(),
                         CompletableFuture.delayedExecutor(SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(process, logQueue), "shutdown"));
-        try (HttpService ignored = HttpService.start(replicaId, process, metrics, dataDirectory)) {
-            process.startWarmUp(ReplicaMetrics::new);
-            CompletableFuture.anyOf(process.getTermination(), watchParentExit()).join();
-        }
-        return ExitStatus.SUCCESS;
+        return process;
+    }
+
+    private void awaitExit(ServerProcess process) {
+        CompletableFuture.anyOf(process.getTermination(), watchParentExit()).join();
     }
 
     /** The orderly exit after a fatal error prints that error, which blocks while standard error is a full pipe. */
@@ -75,7 +98,7 @@ public final class ServerCommand extends ConfigFileCommand {
                 .orElse(CompletableFuture.completedFuture(parentPid));
     }
 
-    private static void shutDown(ReplicaProcess process, LogQueue logQueue) {
+    private static void shutDown(ServerProcess process, LogQueue logQueue) {
         try (logQueue) {
             if (!process.getTermination().isDone()) {
                 process.shutdown(SHUTDOWN_TIMEOUT);

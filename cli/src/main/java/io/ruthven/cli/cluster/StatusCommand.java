@@ -5,6 +5,7 @@ import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.client.ClusterStatus;
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.protocol.wire.ClusterHealth;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import java.util.List;
@@ -12,17 +13,29 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 
 /** {@code ruthven status}. It fails only if no replica answers. */
 @Command(name = "status", description = "Show whether fills are accepted, each replica's health, and what to do.")
 public final class StatusCommand extends ClientCommand {
+    private static final int SLICE_MAP_TIMEOUT_S = 2;
+
     @Override
     protected ExitStatus runWithClient(RuthvenClient client) {
         ClusterStatus status = client.getStatusWithLearners().join();
+        ClusterConfig config = client.getConfig();
+        SliceHealth slices = findSliceHealth(client, status);
+        IntFunction<JsonObject> describer =
+                id -> config.isShard(id) ? describeShardHealth(slices, id) : describeHealth(status, id);
         Map<Integer, JsonObject> replicas = new TreeMap<>();
-        status.replicas().forEach(replica -> replicas.put(replica.replicaId(), describeReplica(status, replica)));
-        status.unreachable().forEach((id, cause) -> replicas.put(id, describeUnreachable(status, id, cause)));
+        status.replicas()
+                .forEach(replica -> replicas.put(
+                        replica.replicaId(), describeReplica(status, replica, describer.apply(replica.replicaId()))));
+        status.unreachable()
+                .forEach((id, cause) -> replicas.put(id, describeUnreachable(id, cause, describer.apply(id))));
         OptionalInt leaderId = status.findLeaderId();
         OptionalInt version = status.findStateMachineVersion();
         Optional<ClusterHealth> health = status.findHealth();
@@ -37,11 +50,48 @@ public final class StatusCommand extends ClientCommand {
                                 .orElse(null))
                 .put("cluster_id", client.getClusterId())
                 .put("state_machine_version", version.isPresent() ? version.getAsInt() : null)
+                .putAll(config.getShards().isEmpty() ? new JsonObject() : describeSlices(slices))
                 .put("replicas", List.copyOf(replicas.values())));
-        return ExitStatus.fromSuccess(!status.replicas().isEmpty());
+        return ExitStatus.fromSuccess(
+                status.replicas().stream().anyMatch(replica -> !config.isShard(replica.replicaId())));
     }
 
-    private static JsonObject describeReplica(ClusterStatus status, ReplicaStatus replica) {
+    /** Returns null without shard servers, and if the map, which needs a quorum, is unavailable. */
+    private static @Nullable SliceHealth findSliceHealth(RuthvenClient client, ClusterStatus status) {
+        if (client.getConfig().getShards().isEmpty()
+                || client.getSettings().isPinned()
+                || status.findLeaderId().isEmpty()) {
+            return null;
+        }
+        return client.getSliceMap()
+                .orTimeout(SLICE_MAP_TIMEOUT_S, TimeUnit.SECONDS)
+                .handle((map, failure) ->
+                        failure == null && map.value().isSharded() ? SliceHealth.fromStatus(map.value(), status) : null)
+                .join();
+    }
+
+    private static JsonObject describeSlices(@Nullable SliceHealth slices) {
+        return new JsonObject()
+                .put(
+                        "slices",
+                        slices == null
+                                ? null
+                                : new JsonObject()
+                                        .put("count", slices.map().getSliceCount())
+                                        .put("under_replicated", slices.countUnderReplicated())
+                                        .put("unavailable", slices.countUnavailable()));
+    }
+
+    /** A shard server's disk holds no rows, so replacing it costs as much as stopping it. */
+    private static JsonObject describeShardHealth(@Nullable SliceHealth slices, int id) {
+        Boolean isSafe = slices == null ? null : slices.isSafeToStop(id);
+        return new JsonObject()
+                .put("condition", null)
+                .put("safe_to_stop", isSafe)
+                .put("safe_to_replace", isSafe);
+    }
+
+    private static JsonObject describeReplica(ClusterStatus status, ReplicaStatus replica, JsonObject health) {
         return new JsonObject()
                 .put("id", replica.replicaId())
                 .put("role", replica.role())
@@ -49,12 +99,12 @@ public final class StatusCommand extends ClientCommand {
                 .put("applied_position", replica.appliedPosition())
                 .put("checkpoint_position", replica.checkpointPosition())
                 .put("lag", status.isLagKnown() ? status.computeLag(replica) : null)
-                .putAll(describeHealth(status, replica.replicaId()))
+                .putAll(health)
                 .put("damaged", replica.damaged())
                 .put("detail", replica.waitingFor());
     }
 
-    private static JsonObject describeUnreachable(ClusterStatus status, int id, String cause) {
+    private static JsonObject describeUnreachable(int id, String cause, JsonObject health) {
         return new JsonObject()
                 .put("id", id)
                 .put("role", "unreachable")
@@ -62,7 +112,7 @@ public final class StatusCommand extends ClientCommand {
                 .put("applied_position", null)
                 .put("checkpoint_position", null)
                 .put("lag", null)
-                .putAll(describeHealth(status, id))
+                .putAll(health)
                 .put("damaged", null)
                 .put("detail", cause);
     }

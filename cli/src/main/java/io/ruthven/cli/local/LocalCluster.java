@@ -10,6 +10,8 @@ import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.config.ClusterProperties;
 import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.client.config.ReplicaAddress;
+import io.ruthven.client.config.ShardAddress;
+import io.ruthven.client.config.ShardTopology;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.server.security.ClusterInitializer;
 import java.io.IOException;
@@ -26,7 +28,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The replica processes of one directory. */
+/** The replica and shard server processes of one directory. */
 public final class LocalCluster implements AutoCloseable {
     private static final Duration READY_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
@@ -36,7 +38,7 @@ public final class LocalCluster implements AutoCloseable {
     private final ClusterProperties properties;
     private final List<LocalReplica> replicas;
 
-    private LocalCluster(Path directory, List<String> serverCommand) throws IOException {
+    private LocalCluster(Path directory, ServerCommandLine commandLine) throws IOException {
         if (!existsIn(directory)) {
             throw new UsageException(
                     directory + " is not a local cluster: it has no " + ClusterInitializer.CONFIG_FILE_NAME);
@@ -45,7 +47,11 @@ public final class LocalCluster implements AutoCloseable {
         configFile = file;
         properties = ClusterProperties.readFile(file);
         replicas = properties.listAllReplicas().stream()
-                .map(replica -> new LocalReplica(replica.id(), replica.address().getPort(), file, serverCommand))
+                .map(replica -> new LocalReplica(
+                        replica.id(),
+                        replica.address().getPort(),
+                        file,
+                        commandLine.createCommand(properties, replica.id())))
                 .toList();
     }
 
@@ -59,14 +65,21 @@ public final class LocalCluster implements AutoCloseable {
         }
         Files.writeString(directory.resolve(BOOTSTRAP_MARKER_NAME), "");
         int voterCount = settings.replicaCount();
+        int replicaCount = voterCount + settings.learnerCount();
         List<ReplicaAddress> addresses =
-                LoopbackPorts.assignAddresses(voterCount + settings.learnerCount(), settings.basePort());
+                LoopbackPorts.assignAddresses(replicaCount + settings.shardCount(), settings.basePort());
+        ShardTopology topology = ShardTopology.withDefaultDomains(
+                addresses.stream()
+                        .skip(replicaCount)
+                        .map(shard -> new ReplicaAddress(shard.id(), shard.address(), null))
+                        .toList(),
+                settings.sliceCount());
         Path configFile = ClusterInitializer.createCluster(
-                directory, addresses.subList(0, voterCount), settings.tls(), settings.serverSettings());
-        for (ReplicaAddress address : addresses.subList(voterCount, addresses.size())) {
+                directory, addresses.subList(0, voterCount), topology, settings.tls(), settings.serverSettings());
+        for (ReplicaAddress address : addresses.subList(voterCount, replicaCount)) {
             LearnerRegistration.addLearner(configFile, new LearnerAddress(address, LearnerAddress.DEFAULT_SITE), null);
         }
-        LocalCluster cluster = new LocalCluster(directory, ServerCommandLine.createAttached(settings.jvmOptions()));
+        LocalCluster cluster = new LocalCluster(directory, new ServerCommandLine(settings.jvmOptions(), true));
         for (Map.Entry<Integer, Map<String, String>> overrides :
                 settings.replicaSettings().entrySet()) {
             cluster.overrideSettings(overrides.getKey(), overrides.getValue());
@@ -76,7 +89,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Opens an existing cluster. Replicas that the result starts outlive this JVM. */
     public static LocalCluster open(Path directory) throws IOException {
-        return new LocalCluster(directory, ServerCommandLine.createDetached());
+        return new LocalCluster(directory, ServerCommandLine.DETACHED);
     }
 
     public static boolean existsIn(Path directory) {
@@ -92,11 +105,16 @@ public final class LocalCluster implements AutoCloseable {
         return properties;
     }
 
-    /** Returns the IDs of the voters and then of the learners. */
+    /** Returns the IDs of the voters, then of the learners, then of the shard servers. */
     public List<Integer> getReplicaIds() {
         return replicas.stream().map(LocalReplica::getId).toList();
     }
 
+    public List<Integer> getShardIds() {
+        return properties.topology().shards().stream().map(ShardAddress::getId).toList();
+    }
+
+    /** Returns the process of a voter, learner or shard server. */
     public LocalReplica getReplica(int replicaId) {
         return replicas.stream()
                 .filter(replica -> replica.getId() == replicaId)

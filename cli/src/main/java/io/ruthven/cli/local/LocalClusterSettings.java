@@ -1,6 +1,8 @@
 package io.ruthven.cli.local;
 
 import io.ruthven.cli.framework.UsageException;
+import io.ruthven.client.config.ShardTopology;
+import io.ruthven.protocol.slice.Slices;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -9,6 +11,7 @@ import java.util.TreeMap;
 /**
  * How to create a {@link LocalCluster}. Setting names omit the {@code server.} prefix of cluster.properties.
  *
+ * @param sliceCount used only with shard servers
  * @param basePort the first port, or {@link #FREE_PORTS}
  * @param replicaSettings by replica ID, the settings that override {@code serverSettings}
  * @param jvmOptions options that override those of bin/jvm/server.options
@@ -16,6 +19,8 @@ import java.util.TreeMap;
 public record LocalClusterSettings(
         int replicaCount,
         int learnerCount,
+        int shardCount,
+        int sliceCount,
         int basePort,
         boolean tls,
         Map<String, String> serverSettings,
@@ -26,8 +31,8 @@ public record LocalClusterSettings(
     private static final int MAX_LEARNER_COUNT = 45;
 
     public static final Set<Integer> REPLICA_COUNTS = Set.of(1, 3, 5);
-    public static final LocalClusterSettings DEFAULT =
-            new LocalClusterSettings(3, 0, FREE_PORTS, false, Map.of(), Map.of(), List.of());
+    public static final LocalClusterSettings DEFAULT = new LocalClusterSettings(
+            3, 0, 0, ShardTopology.DEFAULT_SLICE_COUNT, FREE_PORTS, false, Map.of(), Map.of(), List.of());
 
     public LocalClusterSettings {
         if (!REPLICA_COUNTS.contains(replicaCount)) {
@@ -36,27 +41,93 @@ public record LocalClusterSettings(
         if (learnerCount < 0 || learnerCount > MAX_LEARNER_COUNT) {
             throw new UsageException("--learners must be from 0 to " + MAX_LEARNER_COUNT + ", not " + learnerCount);
         }
+        int maxShardCount = MAX_LEARNER_COUNT - learnerCount;
+        if (shardCount != 0 && (shardCount < Slices.COPY_COUNT || shardCount > maxShardCount)) {
+            throw new UsageException(
+                    "--shards must be from " + Slices.COPY_COUNT + " to " + maxShardCount + ", not " + shardCount);
+        }
+        if (!Slices.isValidCount(sliceCount)) {
+            throw new UsageException(
+                    "--slices must be a power of two up to " + Slices.BUCKET_COUNT + ", not " + sliceCount);
+        }
+        if (sliceCount * Slices.COPY_COUNT < shardCount) {
+            throw new UsageException(
+                    "--slices " + sliceCount + " leaves some of " + shardCount + " shard servers without a slice");
+        }
+    }
+
+    /** Returns a copy with {@code count} shard servers, or none for 0. */
+    public LocalClusterSettings withShardCount(int count) {
+        return new LocalClusterSettings(
+                replicaCount,
+                learnerCount,
+                count,
+                sliceCount,
+                basePort,
+                tls,
+                serverSettings,
+                replicaSettings,
+                jvmOptions);
+    }
+
+    public LocalClusterSettings withSliceCount(int count) {
+        return new LocalClusterSettings(
+                replicaCount,
+                learnerCount,
+                shardCount,
+                count,
+                basePort,
+                tls,
+                serverSettings,
+                replicaSettings,
+                jvmOptions);
     }
 
     public LocalClusterSettings withReplicaCount(int count) {
         return new LocalClusterSettings(
-                count, learnerCount, basePort, tls, serverSettings, replicaSettings, jvmOptions);
+                count,
+                learnerCount,
+                shardCount,
+                sliceCount,
+                basePort,
+                tls,
+                serverSettings,
+                replicaSettings,
+                jvmOptions);
     }
 
     public LocalClusterSettings withLearnerCount(int count) {
         return new LocalClusterSettings(
-                replicaCount, count, basePort, tls, serverSettings, replicaSettings, jvmOptions);
+                replicaCount,
+                count,
+                shardCount,
+                sliceCount,
+                basePort,
+                tls,
+                serverSettings,
+                replicaSettings,
+                jvmOptions);
     }
 
     public LocalClusterSettings withTls(boolean enabled) {
         return new LocalClusterSettings(
-                replicaCount, learnerCount, basePort, enabled, serverSettings, replicaSettings, jvmOptions);
+                replicaCount,
+                learnerCount,
+                shardCount,
+                sliceCount,
+                basePort,
+                enabled,
+                serverSettings,
+                replicaSettings,
+                jvmOptions);
     }
 
     public LocalClusterSettings withServerSetting(String name, String value) {
         return new LocalClusterSettings(
                 replicaCount,
                 learnerCount,
+                shardCount,
+                sliceCount,
                 basePort,
                 tls,
                 copyWithEntry(serverSettings, name, value),
@@ -69,6 +140,8 @@ public record LocalClusterSettings(
         return new LocalClusterSettings(
                 replicaCount,
                 learnerCount,
+                shardCount,
+                sliceCount,
                 basePort,
                 tls,
                 serverSettings,
@@ -78,7 +151,15 @@ public record LocalClusterSettings(
 
     public LocalClusterSettings withJvmOptions(String... options) {
         return new LocalClusterSettings(
-                replicaCount, learnerCount, basePort, tls, serverSettings, replicaSettings, List.of(options));
+                replicaCount,
+                learnerCount,
+                shardCount,
+                sliceCount,
+                basePort,
+                tls,
+                serverSettings,
+                replicaSettings,
+                List.of(options));
     }
 
     private static <K extends Comparable<K>, V> Map<K, V> copyWithEntry(Map<K, V> map, K key, V value) {

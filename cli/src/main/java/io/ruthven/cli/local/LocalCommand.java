@@ -6,6 +6,7 @@ import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.UsageException;
 import io.ruthven.client.config.ClusterProperties;
 import io.ruthven.client.config.ReplicaAddress;
+import io.ruthven.client.config.ShardTopology;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
@@ -64,6 +65,19 @@ public final class LocalCommand {
         private int learnerCount;
 
         @Option(
+                names = "--shards",
+                paramLabel = "K",
+                description =
+                        "On first use: keep the rows on K shard servers (3 or more), with the IDs after the learners'.")
+        private int shardCount;
+
+        @Option(
+                names = "--slices",
+                paramLabel = "N",
+                description = "With --shards: divide the accounts into N slices, a power of two (default: 256).")
+        private @Nullable Integer sliceCount;
+
+        @Option(
                 names = "--base-port",
                 paramLabel = "P",
                 description = "On first use: use ports P to P+99 (default: free ports).")
@@ -92,6 +106,7 @@ public final class LocalCommand {
                     LocalCluster.create(directory, settings);
                 }
                 LocalCluster cluster = LocalCluster.open(directory);
+                refuseResharding(cluster);
                 warnAboutIgnoredOptions(cluster);
                 if (onlyReplicaId == null) {
                     cluster.start();
@@ -107,7 +122,30 @@ public final class LocalCommand {
             if (basePort < 0 || basePort > MAX_BASE_PORT) {
                 throw new UsageException("--base-port must be from 1 to " + MAX_BASE_PORT + ", not " + basePort);
             }
-            return new LocalClusterSettings(count, learnerCount, basePort, tls, serverSettings, Map.of(), List.of());
+            if (sliceCount != null && shardCount == 0) {
+                throw new UsageException("--slices requires --shards");
+            }
+            return new LocalClusterSettings(
+                    count,
+                    learnerCount,
+                    shardCount,
+                    Objects.requireNonNullElse(sliceCount, LocalClusterSettings.DEFAULT.sliceCount()),
+                    basePort,
+                    tls,
+                    serverSettings,
+                    Map.of(),
+                    List.of());
+        }
+
+        private void refuseResharding(LocalCluster cluster) {
+            ShardTopology existing = cluster.getProperties().topology();
+            if (shardCount != 0
+                    && (shardCount != existing.shards().size()
+                            || (sliceCount != null && sliceCount != existing.sliceCount()))) {
+                throw new UsageException("--shards and --slices cannot change an existing cluster, and " + directory
+                        + " has " + existing.shards().size() + " shard servers and a slice count of "
+                        + existing.sliceCount());
+            }
         }
 
         private void warnAboutIgnoredOptions(LocalCluster cluster) {

@@ -7,14 +7,19 @@ import io.ruthven.cli.framework.UsageException;
 import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.client.config.ClusterProperties;
 import io.ruthven.client.config.ReplicaAddress;
+import io.ruthven.client.config.ShardAddress;
 import io.ruthven.client.config.ShardTopology;
 import io.ruthven.server.security.ClusterInitializer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -33,6 +38,20 @@ public final class InitCommand extends BaseCommand {
             description = "The address of each replica, in ID order. A replica serves HTTP on PORT + 1.")
     private List<String> addresses;
 
+    @Option(
+            names = "--shard-addresses",
+            paramLabel = "HOST:PORT@DOMAIN",
+            split = ",",
+            description =
+                    "Keep the rows on these shard servers, in at least 3 failure domains. Their IDs follow the replicas'.")
+    private List<String> shardAddresses = new ArrayList<>();
+
+    @Option(
+            names = "--slices",
+            paramLabel = "N",
+            description = "With --shard-addresses: divide the accounts into N slices, a power of two (default: 256).")
+    private @Nullable Integer sliceCount;
+
     @Option(names = "--tls", description = "Use TLS on loopback too. Any other address implies it.")
     private boolean tls;
 
@@ -44,10 +63,11 @@ public final class InitCommand extends BaseCommand {
 
     @Override
     protected ExitStatus runCommand() throws IOException {
+        List<ReplicaAddress> replicas = parseReplicas();
+        ShardTopology topology = parseTopology(replicas);
         Path configFile = authorityFile == null
-                ? ClusterInitializer.createCluster(directory, parseReplicas(), tls, Map.of())
-                : ClusterInitializer.createClusterWithAuthority(
-                        directory, parseReplicas(), ShardTopology.UNSHARDED, authorityFile);
+                ? ClusterInitializer.createCluster(directory, replicas, topology, tls, Map.of())
+                : ClusterInitializer.createClusterWithAuthority(directory, replicas, topology, authorityFile);
         ClusterProperties properties = ClusterProperties.readFile(configFile);
         printResult(new JsonObject()
                 .put("config", configFile.toAbsolutePath())
@@ -56,6 +76,31 @@ public final class InitCommand extends BaseCommand {
                         properties.resolveCredentials(configFile).path())
                 .put("tls", properties.tls()));
         return ExitStatus.SUCCESS;
+    }
+
+    private ShardTopology parseTopology(List<ReplicaAddress> replicas) {
+        Set<InetSocketAddress> used = new HashSet<>();
+        replicas.forEach(replica -> Collections.addAll(used, replica.address(), replica.httpAddress()));
+        List<ShardAddress> shards = new ArrayList<>();
+        try {
+            for (String text : shardAddresses) {
+                String[] fields = text.strip().split("@", -1);
+                if (fields.length != 2) {
+                    throw new IllegalArgumentException("expected host:port@failure-domain, found '" + text + "'");
+                }
+                InetSocketAddress address = ReplicaAddress.parseAddress(fields[0]);
+                if (!used.add(address)) {
+                    throw new IllegalArgumentException(fields[0] + " is used by another server");
+                }
+                shards.add(new ShardAddress(
+                        new ReplicaAddress(replicas.size() + shards.size() + 1, address, null), fields[1]));
+            }
+            return new ShardTopology(
+                    shards,
+                    Objects.requireNonNullElse(sliceCount, shards.isEmpty() ? 1 : ShardTopology.DEFAULT_SLICE_COUNT));
+        } catch (IllegalArgumentException e) {
+            throw new UsageException("--shard-addresses and --slices: " + e.getMessage());
+        }
     }
 
     private List<ReplicaAddress> parseReplicas() {

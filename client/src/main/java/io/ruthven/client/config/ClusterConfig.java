@@ -125,7 +125,7 @@ public final class ClusterConfig {
     }
 
     public boolean isShard(int replicaId) {
-        return getShards().stream().anyMatch(shard -> shard.getId() == replicaId);
+        return properties.get().topology().hasShard(replicaId);
     }
 
     /** Returns the slice count with which a new cluster starts. That of an existing cluster is in its slice map. */

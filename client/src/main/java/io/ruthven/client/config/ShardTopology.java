@@ -2,6 +2,7 @@ package io.ruthven.client.config;
 
 import io.ruthven.protocol.slice.Slices;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The configured shard servers. The leader derives the slice map from them when it creates the cluster; from then on
@@ -29,5 +30,19 @@ public record ShardTopology(List<ShardAddress> shards, int sliceCount) {
             throw new IllegalArgumentException("shard servers need at least " + Slices.COPY_COUNT
                     + " failure domains, one for each copy of a slice; found " + domainCount);
         }
+    }
+
+    /** Assigns {@code servers} in turn to as many failure domains as a slice has copies. */
+    public static ShardTopology withDefaultDomains(List<ReplicaAddress> servers, int sliceCount) {
+        return new ShardTopology(
+                IntStream.range(0, servers.size())
+                        .mapToObj(index ->
+                                new ShardAddress(servers.get(index), "domain-" + (index % Slices.COPY_COUNT + 1)))
+                        .toList(),
+                servers.isEmpty() ? 1 : sliceCount);
+    }
+
+    public boolean hasShard(int shardId) {
+        return shards.stream().anyMatch(shard -> shard.getId() == shardId);
     }
 }

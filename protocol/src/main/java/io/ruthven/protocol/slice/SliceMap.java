@@ -3,7 +3,11 @@ package io.ruthven.protocol.slice;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** For each slice, the ascending IDs of the shard servers that hold a copy. */
@@ -33,6 +37,24 @@ public record SliceMap(List<List<Integer>> shardIdsBySlice) {
                 .filter(slice -> getShardIds(slice).contains(shardId))
                 .boxed()
                 .toList();
+    }
+
+    /**
+     * Returns for each slice its shard servers in the order of preference. Each server is first, second and third for
+     * about as many slices. Servers render in this order, so a client waits least for the first copy.
+     */
+    public List<List<Integer>> rankCopies() {
+        Map<List<Integer>, Integer> rotations = new HashMap<>();
+        List<List<Integer>> rankedIds = new ArrayList<>();
+        for (List<Integer> shardIds : shardIdsBySlice) {
+            // Slices with the same servers take turns. Each such group starts at another turn, to spread the
+            // remainders.
+            int rotation = rotations.merge(shardIds, rotations.size(), (previous, initial) -> previous + 1);
+            List<Integer> ranked = new ArrayList<>(shardIds);
+            Collections.rotate(ranked, rotation);
+            rankedIds.add(ranked);
+        }
+        return rankedIds;
     }
 
     public void encode(ByteWriter writer) {

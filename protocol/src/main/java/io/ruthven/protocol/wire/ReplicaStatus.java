@@ -43,7 +43,9 @@ public record ReplicaStatus(
         /** Counts toward a majority, but answers no client until its state has caught up with the log. */
         REPLAYING,
         /** Answers clients, and counts toward no majority. Until it has caught up, a learner is RECOVERING. */
-        LEARNER;
+        LEARNER,
+        /** A shard server. It serves new cuts of all its slices unless it is waiting for something. */
+        SHARD;
 
         public String getLabel() {
             return name().toLowerCase(Locale.ROOT);
@@ -51,7 +53,7 @@ public record ReplicaStatus(
     }
 
     public boolean isServing() {
-        return role != Role.RECOVERING && role != Role.REPLAYING;
+        return role == Role.SHARD ? waitingFor.isEmpty() : role != Role.RECOVERING && role != Role.REPLAYING;
     }
 
     @Override
@@ -75,7 +77,7 @@ public record ReplicaStatus(
                 replicaId,
                 clusterId,
                 incarnation,
-                role == Role.LEARNER ? Role.FOLLOWER : role,
+                role == Role.LEARNER || role == Role.SHARD ? Role.FOLLOWER : role,
                 damaged,
                 term,
                 leaderId,

@@ -31,7 +31,7 @@ public final class HeapTuning {
      *
      * @param pretouchBytes the heap to make resident at once; 0 touches nothing in advance
      */
-    static LongSupplier startThreads(Platform platform, long pretouchBytes) {
+    public static LongSupplier startThreads(Platform platform, long pretouchBytes) {
         Optional<MemoryPoolMXBean> oldGeneration = ManagementFactory.getMemoryPoolMXBeans().stream()
                 .filter(pool -> pool.getName().matches(".*(Old|Tenured) Gen"))
                 .findAny();

@@ -1,6 +1,7 @@
 package io.ruthven.server.process;
 
 import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.client.config.ConfigException;
 import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.server.Replica;
@@ -8,6 +9,7 @@ import io.ruthven.server.security.PrincipalFile;
 import io.ruthven.server.sequencer.context.ReplicaListener;
 import io.ruthven.server.settings.ReplicaSettings;
 import io.ruthven.server.warmup.WarmUp;
+import io.ruthven.storage.sealed.SealedFileNames;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +43,9 @@ public final class ReplicaProcess extends ServerProcess {
         super(config, dataDirectory);
         this.settings = settings;
         try {
+            if (directory.hasFile(SealedFileNames.SHARD_IDENTITY)) {
+                throw new ConfigException("the data directory belongs to a shard server, not to replica " + replicaId);
+            }
             replica = new Replica(
                     replicaId,
                     config,

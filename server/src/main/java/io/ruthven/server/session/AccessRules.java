@@ -26,7 +26,9 @@ public final class AccessRules {
             return true;
         }
         if (request instanceof Request.Read read) {
-            return role == Role.READER || (role == Role.GATEWAY && isGatewayQuery(principal, read.query()));
+            return role == Role.READER
+                    || (role == Role.GATEWAY && isGatewayQuery(principal, read.query()))
+                    || (role == Role.SHARD && isShardQuery(read.query()));
         }
         if (request instanceof Request.GetCutPart
                 || request instanceof Request.GetCutManifest
@@ -74,6 +76,11 @@ public final class AccessRules {
         ByteWriter writer = new ByteWriter();
         writer.writeList(ownSources, SourceStatistics::encode);
         return new Response.Answer(answer.watermark(), true, writer.toByteArray());
+    }
+
+    /** The list of cuts tells a shard server that is behind which of them it must still render. */
+    private static boolean isShardQuery(Query query) {
+        return query instanceof Query.Empty || query instanceof Query.SliceMap || query instanceof Query.Cuts;
     }
 
     private static boolean isGatewayQuery(Principal gateway, Query query) {

@@ -66,6 +66,7 @@ public record ReplicaSettings(
                 values.takeMebibytes("pretouch_mb", hasSpareCores ? 1280 : 0, 0),
                 values.takeInt("warm_up_rounds", hasSpareCores ? 3 : 0, 0, 20),
                 values.takeInt("max_state_machine_version", StateMachine.VERSION, 1, StateMachine.VERSION));
+        var unused = ShardSettings.takeValues(values, coreCount); // All servers may share one file.
         values.refuseRemaining();
         return settings;
     }

@@ -13,6 +13,9 @@ public final class SealedFileNames {
     public static final String FILE_LIST = "file-list";
     public static final List<String> SUBDIRECTORIES = List.of(CATALOG, CHECKPOINTS, HISTORY, INDEX, FILE_LIST);
 
+    /** Names the cluster and the server in the data directory of a shard server. */
+    public static final String SHARD_IDENTITY = "shard/identity";
+
     /** Holds files that are still being written. Its contents are deleted at start-up. */
     public static final String SCRATCH = DataDirectory.SCRATCH;
 

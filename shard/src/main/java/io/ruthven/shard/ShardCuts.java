@@ -1,0 +1,107 @@
+package io.ruthven.shard;
+
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.protocol.command.RegisterShard;
+import io.ruthven.protocol.cut.PartPool;
+import io.ruthven.protocol.slice.SlicePiece;
+import io.ruthven.protocol.slice.SliceSummary;
+import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.rows.cut.PieceRenderer;
+import io.ruthven.rows.cut.RenderedPiece;
+import io.ruthven.rows.slice.SliceSnapshot;
+import io.ruthven.runtime.EventLoop;
+import io.ruthven.runtime.Platform;
+import io.ruthven.server.settings.ShardSettings;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes each cut of one server from its snapshots to its reports, and logs how long the phases took. */
+final class ShardCuts {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardCuts.class);
+
+    private final EventLoop loop;
+    private final SliceAssignment assignment;
+    private final DivergedCopies diverged;
+    private final KeptCuts keptCuts;
+    private final PieceRenderer renderer;
+    private final CutReporter.Context reportContext;
+    private final RootAudit audit;
+
+    ShardCuts(
+            RuthvenClient client,
+            ShardSettings settings,
+            RegisterShard registration,
+            SliceAssignment assignment,
+            DivergedCopies diverged) {
+        Platform platform = client.getPlatform();
+        this.loop = client.getLoop();
+        this.assignment = assignment;
+        this.diverged = diverged;
+        keptCuts = new KeptCuts(settings);
+        renderer = new PieceRenderer(
+                platform.startLowPriorityPool("render", settings.renderThreadCount()),
+                settings.renderThreadCount(),
+                new PartPool(settings.maxKeptCutBytes()),
+                platform::yieldCore);
+        reportContext = new CutReporter.Context(loop, client::submit, registration, diverged);
+        audit = new RootAudit(client, registration.shardId(), diverged);
+    }
+
+    KeptCuts getKeptCuts() {
+        return keptCuts;
+    }
+
+    /** Takes ownership of {@code snapshots}, by slice. {@code onRendered} runs on the loop once all are closed. */
+    void renderCut(Watermark cut, Map<Integer, SliceSnapshot> snapshots, CutPhases phases, Runnable onRendered) {
+        phases.recordPhase("applied");
+        Map<Integer, SliceSummary> summaries = new TreeMap<>();
+        Map<Integer, RenderedPiece> pieces = new LinkedHashMap<>();
+        for (int slice : assignment.slices()) {
+            SliceSnapshot snapshot = snapshots.get(slice);
+            if (snapshot != null && diverged.findDescription(slice) == null) {
+                summaries.put(slice, snapshot.getSummary());
+                pieces.put(slice, renderer.renderSlice(snapshot));
+            } else if (snapshot != null) {
+                snapshot.close();
+            }
+        }
+        if (pieces.isEmpty()) {
+            loop.execute(onRendered);
+            return;
+        }
+        keptCuts.addCut(cut.position(), cut.term(), pieces);
+        CutReporter reporter = new CutReporter(
+                reportContext, cut.position(), pieces.size(), reported -> finishCut(cut.position(), reported, phases));
+        pieces.forEach((slice, piece) -> piece.getHash()
+                .whenComplete((hash, failure) -> loop.execute(() -> {
+                    if (failure != null) {
+                        throw new IllegalStateException(
+                                "cannot render slice " + slice + " of cut " + cut.position(), failure);
+                    }
+                    if (reporter.addPiece(new SlicePiece(slice, hash, Objects.requireNonNull(summaries.get(slice))))) {
+                        phases.recordPhase("rendered");
+                        long byteCount = pieces.values().stream()
+                                .mapToLong(RenderedPiece::getByteCount)
+                                .sum();
+                        phases.recordCount("row_bytes", byteCount);
+                        keptCuts.recordRendered(cut.position(), byteCount);
+                        onRendered.run();
+                    }
+                })));
+    }
+
+    private void finishCut(long position, List<SlicePiece> pieces, CutPhases phases) {
+        phases.recordPhase("reported");
+        phases.recordCount("slices", pieces.size());
+        phases.recordCount(
+                "rows",
+                pieces.stream().mapToLong(piece -> piece.summary().rowCount()).sum());
+        LOG.info("Cut {}: {}", position, phases);
+        audit.comparePieces(position, pieces);
+    }
+}

@@ -1,0 +1,51 @@
+package io.ruthven.shard;
+
+import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.client.config.ReplicaAddress;
+import io.ruthven.protocol.Sha256;
+import io.ruthven.server.process.HeapTuning;
+import io.ruthven.server.process.ServerProcess;
+import io.ruthven.server.security.PrincipalFile;
+import io.ruthven.server.settings.ReplicaSettings;
+import io.ruthven.server.settings.ShardSettings;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link ShardServer} on real sockets and a real disk. */
+public final class ShardProcess extends ServerProcess {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardProcess.class);
+
+    private ShardProcess(ClusterConfig config, Path dataDirectory) {
+        super(config, dataDirectory);
+    }
+
+    /** Starts shard server {@code shardId} of {@code configFile}, with default thread counts for {@code coreCount} cores. */
+    public static ShardProcess start(Path configFile, int shardId, Path dataDirectory, int coreCount) {
+        ClusterConfig config = ClusterConfig.loadForReplica(configFile, shardId);
+        ReplicaSettings sharedSettings = parseSettings(config);
+        ShardSettings settings = ShardSettings.parse(config.getServerSettings(), coreCount);
+        ShardProcess process = new ShardProcess(config, dataDirectory);
+        try {
+            var unused = new ShardServer(
+                    shardId,
+                    config,
+                    settings,
+                    sharedSettings.maxConnections(),
+                    process.platform,
+                    process.directory,
+                    PrincipalFile.watch(config));
+        } catch (RuntimeException e) {
+            process.closeResources();
+            throw e;
+        }
+        var unused = HeapTuning.startThreads(process.platform, sharedSettings.pretouchBytes());
+        process.platform.startWarmUp("sha-warm-up", Sha256::warmUp);
+        LOG.info(
+                "Shard server {} listens on {} with data directory {}",
+                shardId,
+                ReplicaAddress.formatAddress(config.getAddress(shardId)),
+                dataDirectory);
+        return process;
+    }
+}
