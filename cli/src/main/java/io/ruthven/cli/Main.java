@@ -9,6 +9,7 @@ import io.ruthven.client.file.LocalPaths;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.Sha256;
+import io.ruthven.protocol.slice.SliceRange;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
@@ -107,6 +108,7 @@ public final class Main {
                 .registerConverter(OffsetDateTime.class, new Converter<>(EpochMicros::parseTime))
                 .registerConverter(Path.class, new Converter<>(Main::parsePath))
                 .registerConverter(Duration.class, new Converter<>(Durations::parseDuration))
+                .registerConverter(SliceRange.class, new Converter<>(SliceRange::parse))
                 .registerConverter(LocalDate.class, new Converter<>(Main::parseDate))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)

@@ -1,8 +1,15 @@
 package io.ruthven.cli.cut;
 
 import io.ruthven.cli.framework.JsonObject;
+import io.ruthven.cli.framework.UsageException;
 import io.ruthven.protocol.EpochMicros;
+import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutFile;
+import io.ruthven.protocol.slice.SliceRange;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 
 /** {@code ruthven cut}. */
@@ -21,13 +28,36 @@ import picocli.CommandLine.Command;
         })
 public final class CutCommand {
     public static JsonObject describeCut(Cut cut) {
+return describeCut(cut, cut.getSlices());
+}
+
+static JsonObject describeCut(Cut cut, SliceRange slices) {
         String marksVersion = cut.getHeader().marksVersion();
-        return new JsonObject()
+        JsonObject description = new JsonObject()
                 .put("position", cut.getPosition())
                 .put("row_count", cut.getRowCount())
                 .put("checksum", cut.getChecksum())
                 .put("timestamp", EpochMicros.toInstant(cut.getHeader().timestampMicros()))
                 .put("marks_version", marksVersion.isEmpty() ? null : marksVersion)
                 .put("cluster_id", cut.getHeader().clusterId());
+        return cut.getFormatVersion() == CreateCut.FORMAT_VERSION
+                ? description
+                : description
+                        .put("cut_format", cut.getFormatVersion())
+                        .put("slice_count", cut.getSliceCount())
+                        .put("slices", slices.toString());
+    }
+
+    /** Reads {@code slices} of a cut file, or else requires that it holds a whole cut. */
+    static Cut readCut(Path file, @Nullable SliceRange slices) throws IOException {
+        if (slices == null) {
+            return CutFile.readCut(file);
+        }
+        Cut cut = CutFile.readSlices(file);
+        try {
+            return cut.selectSlices(slices);
+        } catch (IllegalArgumentException e) {
+            throw new UsageException(file + ": " + e.getMessage());
+        }
     }
 }

@@ -4,11 +4,14 @@ import io.ruthven.cli.framework.BaseCommand;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.protocol.cut.Cut;
-import io.ruthven.protocol.cut.CutFile;
+import io.ruthven.cli.framework.UsageException;
 import io.ruthven.risk.compare.CutDiff;
+import io.ruthven.protocol.slice.SliceRange;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code ruthven cut diff}. */
@@ -20,10 +23,16 @@ final class DiffCommand extends BaseCommand {
     @Parameters(index = "1", paramLabel = "TO", description = "The second cut file.")
     private Path toFile;
 
+    @Option(names = "--slices", paramLabel = "A-B", description = "Compare only the rows of these slices.")
+    private @Nullable SliceRange slices;
+
     @Override
     protected ExitStatus runCommand() throws IOException {
-        Cut from = CutFile.readCut(fromFile);
-        Cut to = CutFile.readCut(toFile);
+        Cut from = CutCommand.readCut(fromFile, slices);
+        Cut to = CutCommand.readCut(toFile, slices);
+        if (slices != null && from.getSliceCount() != to.getSliceCount()) {
+            throw new UsageException("--slices needs equal slice counts, but " + fromFile + " has " + from.getSliceCount() + " and " + toFile + " has " + to.getSliceCount());
+        }
         CutDiff diff = new CutDiff(from, to);
         Iterable<JsonObject> rows =
                 () -> diff.streamChanges().map(DiffCommand::describeChange).iterator();

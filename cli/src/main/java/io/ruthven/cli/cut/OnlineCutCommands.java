@@ -10,11 +10,14 @@ import io.ruthven.client.cut.CutClient;
 import io.ruthven.client.file.OutputFile;
 import io.ruthven.eod.SplitSidecar;
 import io.ruthven.protocol.EpochMicros;
+import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.EndOfDay;
 import io.ruthven.protocol.command.ReleaseCut;
 import io.ruthven.protocol.command.SetRetention;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutRoot;
+import io.ruthven.protocol.slice.SliceRange;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -37,6 +40,10 @@ final class OnlineCutCommands {
     abstract static class DownloadCommand extends ClientCommand {
         @Option(names = "--output", required = true, paramLabel = "FILE", description = "The cut file to write.")
         private Path outputFile;
+
+        @Option(names = "--slices", paramLabel = "A-B", description = "Download only these slices, counted from 0.")
+        @Nullable
+        SliceRange slices;
 
         abstract CompletableFuture<Cut> requestCut(CutClient cuts);
 
@@ -80,17 +87,42 @@ final class OnlineCutCommands {
                 description = "Take it at this earlier time, such as 2026-03-02T10:15:00-05:00.")
         private @Nullable OffsetDateTime time;
 
+        @Option(
+                names = "--cut-format",
+                paramLabel = "1|2",
+                description = "Default: 2 with shard servers or --slices, otherwise 1.")
+        private @Nullable Integer formatVersion;
+
         @Override
         CompletableFuture<Cut> requestCut(CutClient cuts) {
             if (Collections.frequency(List.of(position != null, time != null, !marksVersion.isEmpty()), true) > 1) {
                 throw new UsageException(
                         "--at-position, --at-time and --marks-version exclude each other; a past cut has the marks of its position");
             }
+            checkFormatOptions();
             String id = requestId == null ? UUID.randomUUID().toString() : requestId;
             if (time != null) {
                 return cuts.createCutAt(id, time.toInstant());
             }
-            return position == null ? cuts.createCut(id, marksVersion) : cuts.createCutAt(id, position);
+            if (position != null) {
+                return cuts.createCutAt(id, position);
+            }
+            return slices != null
+                    ? cuts.createCut(id, marksVersion, slices)
+                    : cuts.createCut(id, marksVersion, formatVersion == null ? cuts.getDefaultFormatVersion() : formatVersion);
+        }
+
+        private void checkFormatOptions() {
+            if (formatVersion != null && formatVersion != CreateCut.FORMAT_VERSION && formatVersion != CutRoot.FORMAT_VERSION) {
+                throw new UsageException("--cut-format " + formatVersion + " must be 1 or 2");
+            }
+            if (slices != null && formatVersion != null && formatVersion != CutRoot.FORMAT_VERSION) {
+                throw new UsageException("--slices needs --cut-format 2, because format 1 has no slices");
+            }
+            if ((position != null || time != null) && (slices != null || formatVersion != null)) {
+                throw new UsageException(
+                        "--slices and --cut-format are not supported with --at-position or --at-time; a past cut has the format of its position, or else format 1");
+            }
         }
     }
 
@@ -101,7 +133,7 @@ final class OnlineCutCommands {
 
         @Override
         CompletableFuture<Cut> requestCut(CutClient cuts) {
-            return cuts.getCut(position);
+            return slices == null ? cuts.getCut(position) : cuts.getCut(position, slices);
         }
     }
 

@@ -5,6 +5,7 @@ import io.ruthven.client.CutLister;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.Versioned;
 import io.ruthven.client.cut.KnownParts;
+import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutManifest;
 import io.ruthven.protocol.cut.CutPart;
@@ -88,6 +89,7 @@ public final class LiveBook implements AutoCloseable {
         this.executor = executor;
         this.listener = listener;
         cutLister = new CutLister(client, awaiter);
+        requireUnsharded(cut);
         cutLister.requireRetainedCut(cut);
         loadCut(cut, new RowTable(cut));
     }
@@ -154,6 +156,7 @@ public final class LiveBook implements AutoCloseable {
 
     /** Replaces all rows by those of {@code cut}, unless the book is beyond it. Blocks and throws like {@link #start}. */
     public void reload(Cut cut) {
+        requireUnsharded(cut);
         cutLister.requireRetainedCut(cut);
         if (cut.getPosition() >= getPosition()) {
             replaceRows(cut, new RowTable(cut));
@@ -164,6 +167,13 @@ public final class LiveBook implements AutoCloseable {
     @Override
     public void close() {
         stopFollowing(new RequestFailedException(ErrorCode.FAILED_PRECONDITION, "the live book is closed"));
+    }
+
+    private void requireUnsharded(Cut cut) {
+        if (cut.getSliceCount() > 1 || !client.getConfig().getShards().isEmpty()) {
+            throw new RequestFailedException(
+                    ErrorCode.FAILED_PRECONDITION, "a live book is not supported on a sharded cluster");
+        }
     }
 
     private synchronized void stopFollowing(RequestFailedException cause) {
@@ -181,6 +191,9 @@ public final class LiveBook implements AutoCloseable {
 
     private void recordVerifiedCut(Cut cut) {
         verifiedPosition = cut.getPosition();
+        if (cut.getFormatVersion() != CreateCut.FORMAT_VERSION) {
+            return; // The book's own cuts have format 1, and share no reference parts with this one.
+        }
         referenceMarksVersion = cut.getHeader().marksVersion();
         List<CutPart> previous = referenceParts;
         referenceParts = IntStream.range(0, cut.getHeader().getFirstPartIndex(CutSection.ROWS))
