@@ -28,10 +28,10 @@ import picocli.CommandLine.Command;
         })
 public final class CutCommand {
     public static JsonObject describeCut(Cut cut) {
-return describeCut(cut, cut.getSlices());
-}
+        return describeCut(cut, cut.getSlices());
+    }
 
-static JsonObject describeCut(Cut cut, SliceRange slices) {
+    static JsonObject describeCut(Cut cut, SliceRange slices) {
         String marksVersion = cut.getHeader().marksVersion();
         JsonObject description = new JsonObject()
                 .put("position", cut.getPosition())

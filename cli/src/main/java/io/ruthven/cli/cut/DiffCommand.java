@@ -3,14 +3,14 @@ package io.ruthven.cli.cut;
 import io.ruthven.cli.framework.BaseCommand;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
-import io.ruthven.protocol.cut.Cut;
 import io.ruthven.cli.framework.UsageException;
-import io.ruthven.risk.compare.CutDiff;
+import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.slice.SliceRange;
+import io.ruthven.risk.compare.CutDiff;
 import java.io.IOException;
 import java.nio.file.Path;
-import picocli.CommandLine.Command;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -31,7 +31,8 @@ final class DiffCommand extends BaseCommand {
         Cut from = CutCommand.readCut(fromFile, slices);
         Cut to = CutCommand.readCut(toFile, slices);
         if (slices != null && from.getSliceCount() != to.getSliceCount()) {
-            throw new UsageException("--slices needs equal slice counts, but " + fromFile + " has " + from.getSliceCount() + " and " + toFile + " has " + to.getSliceCount());
+            throw new UsageException("--slices needs equal slice counts, but " + fromFile + " has "
+                    + from.getSliceCount() + " and " + toFile + " has " + to.getSliceCount());
         }
         CutDiff diff = new CutDiff(from, to);
         Iterable<JsonObject> rows =

@@ -4,13 +4,13 @@ import io.ruthven.cli.framework.BaseCommand;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.UsageException;
-import io.ruthven.protocol.MalformedDataException;
-import io.ruthven.protocol.cut.SliceCoverage;
 import io.ruthven.client.file.OutputFile;
 import io.ruthven.export.CsvExporter;
 import io.ruthven.export.ParquetExporter;
+import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutFile;
+import io.ruthven.protocol.cut.SliceCoverage;
 import io.ruthven.protocol.slice.SliceRange;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,7 +32,10 @@ final class OfflineCutCommands {
                 description = "The cut file, or several that must together hold each slice of one cut once.")
         private List<Path> cutFiles;
 
-        @Option(names = "--slices", paramLabel = "A-B", description = "Require these slices in one file, instead of all.")
+        @Option(
+                names = "--slices",
+                paramLabel = "A-B",
+                description = "Require these slices in one file, instead of all.")
         private @Nullable SliceRange slices;
 
         @Override
@@ -40,7 +43,10 @@ final class OfflineCutCommands {
             if (cutFiles.size() > 1 && slices != null) {
                 throw new UsageException("--slices takes one file, found " + cutFiles.size());
             }
-            printResult(cutFiles.size() > 1 ? verifyCoverage() : CutCommand.describeCut(CutCommand.readCut(cutFiles.get(0), slices)));
+            printResult(
+                    cutFiles.size() > 1
+                            ? verifyCoverage()
+                            : CutCommand.describeCut(CutCommand.readCut(cutFiles.get(0), slices)));
             return ExitStatus.SUCCESS;
         }
 

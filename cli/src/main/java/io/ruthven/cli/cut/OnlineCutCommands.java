@@ -109,11 +109,14 @@ final class OnlineCutCommands {
             }
             return slices != null
                     ? cuts.createCut(id, marksVersion, slices)
-                    : cuts.createCut(id, marksVersion, formatVersion == null ? cuts.getDefaultFormatVersion() : formatVersion);
+                    : cuts.createCut(
+                            id, marksVersion, formatVersion == null ? cuts.getDefaultFormatVersion() : formatVersion);
         }
 
         private void checkFormatOptions() {
-            if (formatVersion != null && formatVersion != CreateCut.FORMAT_VERSION && formatVersion != CutRoot.FORMAT_VERSION) {
+            if (formatVersion != null
+                    && formatVersion != CreateCut.FORMAT_VERSION
+                    && formatVersion != CutRoot.FORMAT_VERSION) {
                 throw new UsageException("--cut-format " + formatVersion + " must be 1 or 2");
             }
             if (slices != null && formatVersion != null && formatVersion != CutRoot.FORMAT_VERSION) {

@@ -35,7 +35,12 @@ public final class CutDiff {
     private final Valuation fromInstruments;
     private final Valuation toInstruments;
 
+    /** Requires two whole cuts, or the same slices of equally divided ones. */
     public CutDiff(Cut from, Cut to) {
+        if (from.getSliceCount() != to.getSliceCount() || !from.getSlices().equals(to.getSlices())) {
+            from.requireAllSlices("a comparison of different slices");
+            to.requireAllSlices("a comparison of different slices");
+        }
         this.from = from;
         this.to = to;
         fromInstruments = new Valuation(from);

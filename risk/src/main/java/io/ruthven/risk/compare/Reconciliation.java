@@ -82,6 +82,7 @@ public record Reconciliation(long matchedCount, List<Break> breaks) {
     }
 
     public static Reconciliation reconcileCut(Cut cut, BrokerStatement statement, boolean listedAccountsOnly) {
+        cut.requireAllSlices("a reconciliation");
         Valuation instruments = new Valuation(cut);
         Names names = new Names(
                 instruments.getAccounts().stream().collect(Collectors.toMap(Account::id, Account::name)),

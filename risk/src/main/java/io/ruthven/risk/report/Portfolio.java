@@ -43,6 +43,7 @@ final class Portfolio {
     }
 
     static Portfolio decodeCut(Cut cut) {
+        cut.requireAllSlices("a risk report");
         Portfolio portfolio = new Portfolio(cut);
         IdIndex accountIndex = new IdIndex(
                 "account", portfolio.accounts.stream().mapToInt(Account::id).toArray());
