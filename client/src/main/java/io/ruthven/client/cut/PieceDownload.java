@@ -185,7 +185,7 @@ final class PieceDownload implements Download {
             failAsStalled();
             return;
         }
-        if (nowNs - Math.max(lastProgressNs, roundStartNs) >= roundTimeoutNs) {
+        if (nowNs - Math.max(lastProgressNs, roundStartNs) >= roundTimeoutNs && !linkMonitor.isSlow()) {
             startRound(nowNs);
         } else if (nowNs - lastRetryNs >= RETRY_DELAY_NS) {
             lastRetryNs = nowNs;
@@ -199,22 +199,23 @@ final class PieceDownload implements Download {
         roundTimeoutNs = Math.min(timeoutNs, Math.min(MAX_ROUND_TIMEOUT_NS, plan.timeoutNs / 4));
     }
 
+    /** Before the root, open requests may be waiting for the render. After it, they count as lost. */
     private void startRound(long nowNs) {
         setRoundTimeout(nowNs, 2 * roundTimeoutNs);
-        links.values().forEach(link -> link.openRequests.forEach(request -> request.isRepeated = false));
-        plan.rootSources.readmitDroppedServers();
-        plan.rootSources.addServer();
+        plan.rootSources.startRound(serverId -> true);
         requestRoot();
+        if (root != null) {
+            for (Link link : links.values()) {
+                List.copyOf(link.openRequests).forEach(request -> closeRequest(link, request));
+                transfers.keySet().forEach(link.candidateIndexes::set);
+            }
+        }
         for (PieceTransfer transfer : transfers.values()) {
-            if (!transfer.isVerified() && !isAwaitingRoot(transfer)) {
-                transfer.startRound();
+            if (!transfer.hasAllParts()) {
+                transfer.startRound(root != null);
                 requestLayouts(transfer);
             }
         }
-    }
-
-    private static boolean isAwaitingRoot(PieceTransfer transfer) {
-        return transfer.hasLayout() && transfer.getPresentCount() == transfer.getPartCount();
     }
 
     /** Starts again where every server has failed. */
@@ -282,7 +283,7 @@ final class PieceDownload implements Download {
     }
 
     private void requestLayouts(PieceTransfer transfer) {
-        if (isAwaitingRoot(transfer) || result.isDone()) {
+        if (transfer.hasAllParts() || result.isDone()) {
             return;
         }
         int generation = transfer.getGeneration();
@@ -344,9 +345,11 @@ final class PieceDownload implements Download {
 
     /** Returns whether the download has taken ownership of {@code part}. */
     private synchronized boolean onPart(Link link, PartRequest request, CutPart part) {
-        if (!closeRequest(link, request)) {
+        if (result.isDone()) {
             return false;
         }
+        closeRequest(link, request);
+        linkMonitor.recordPart(part.length(), request.sendNs);
         long nowNs = clockNs.getAsLong();
         link.latencyNs = getAgeNs(request, nowNs);
         boolean isNeeded = request.isNeeded();
@@ -360,7 +363,7 @@ final class PieceDownload implements Download {
     }
 
     private synchronized void onPartFailure(Link link, PartRequest request, Response response) {
-        if (!closeRequest(link, request)) {
+        if (result.isDone() || !closeRequest(link, request)) {
             return;
         }
         PieceTransfer transfer = request.transfer;
@@ -373,9 +376,9 @@ final class PieceDownload implements Download {
         links.values().forEach(this::fillWindows);
     }
 
-    /** Returns false if the response is a repeat, or the download has ended. */
+    /** Returns false if the request was already answered or given up. */
     private boolean closeRequest(Link link, PartRequest request) {
-        if (result.isDone() || !link.openRequests.remove(request)) {
+        if (!link.openRequests.remove(request)) {
             return false;
         }
         link.openCounts[request.streamIndex]--;
@@ -393,7 +396,7 @@ final class PieceDownload implements Download {
 
     /** Until the root has arrived, a refusal may come from another history, or the replicas may name a better cause. */
     private void failIfRefused(PieceTransfer transfer) {
-        ErrorCode refusal = root == null || isAwaitingRoot(transfer)
+        ErrorCode refusal = root == null || transfer.hasAllParts()
                 ? null
                 : transfer.getSources().findRefusal();
         if (refusal != null) {

@@ -80,6 +80,10 @@ final class PieceTransfer {
         return mismatchCount > sources.getServerCount();
     }
 
+    boolean hasAllParts() {
+ return hasLayout && presentCount == parts.length;
+}
+
     boolean isVerified() {
         return verifiedPiece != null;
     }
@@ -151,18 +155,18 @@ final class PieceTransfer {
     }
 
     /** Responds to a stall by asking one more server, or after a mismatch the next one. */
-    void startRound() {
-        sources.readmitDroppedServers();
+    void startRound(boolean areLayoutsOverdue) {
         if (generation == 0) {
-            sources.addServer();
+            sources.startRound(serverId -> areLayoutsOverdue && !isReady(serverId));
         } else {
+            sources.readmitDroppedServers();
             startGeneration();
         }
     }
 
     /** Compares the piece with {@code root} if it is complete. Returns false, having discarded it, if they differ. */
     boolean verifyIfComplete(CutRoot root) {
-        if (isVerified() || !hasLayout || presentCount < parts.length) {
+        if (isVerified() || !hasAllParts()) {
             return true;
         }
         CutPiece piece = new CutPiece(listPresentParts());

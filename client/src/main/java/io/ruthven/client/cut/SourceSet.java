@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The servers that can send the root or one piece, and which of them a download has asked. Not thread-safe. */
@@ -61,11 +62,14 @@ final class SourceSet {
     /** Uses one server at a time from now on, starting with one that is not active, if there is any. */
     void restrictToNextServer() {
         targetCount = 1;
-        serverIds.stream().filter(activeIds::contains).toList().forEach(this::deactivateServer);
+        deactivateServers(serverId -> true);
     }
 
-    void addServer() {
+    /** Allows one more server, and lets the dropped ones and the active ones that are overdue be asked again. */
+    void startRound(Predicate<Integer> isOverdue) {
         targetCount++;
+        readmitDroppedServers();
+        deactivateServers(isOverdue);
     }
 
     void readmitDroppedServers() {
@@ -91,6 +95,10 @@ final class SourceSet {
         StringBuilder text = new StringBuilder();
         lastFailures.values().forEach(failure -> text.append("; ").append(failure.message()));
         return text.toString();
+    }
+
+    private void deactivateServers(Predicate<Integer> filter) {
+        serverIds.stream().filter(activeIds::contains).filter(filter).toList().forEach(this::deactivateServer);
     }
 
     private void deactivateServer(int serverId) {
