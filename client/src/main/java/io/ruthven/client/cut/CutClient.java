@@ -257,6 +257,7 @@ public final class CutClient implements AutoCloseable {
         List<Integer> replicaIds =
                 orderReplicas(position).stream().map(CutDownload.Replica::id).toList();
         int replicaCount = isNew ? countFastFollowers() : 1;
+        List<List<Integer>> rankedIds = map.rankCopies();
         PieceDownload.Plan plan = new PieceDownload.Plan(
                 position,
                 map.getSliceCount(),
@@ -265,7 +266,7 @@ public final class CutClient implements AutoCloseable {
                 pieceIndex -> pieceIndex < CutRoot.FIRST_SLICE_PIECE || !map.isSharded()
                         ? new SourceSet(replicaIds, replicaCount)
                         : new SourceSet(
-                                orderCopies(position, map, pieceIndex - CutRoot.FIRST_SLICE_PIECE),
+                                selectKnownCopies(position, pieceIndex - CutRoot.FIRST_SLICE_PIECE, rankedIds),
                                 isNew ? Slices.COPY_COUNT : 1),
                 computeRoundTimeoutNs(isNew),
                 getTimeoutNs());
@@ -281,19 +282,17 @@ public final class CutClient implements AutoCloseable {
         });
     }
 
-    /** All clients ask the same copy for one slice of an old cut. */
-    private List<Integer> orderCopies(long position, SliceMap map, int slice) {
-        List<Integer> shardIds = new ArrayList<>(map.getShardIds(slice));
+    private List<Integer> selectKnownCopies(long position, int slice, List<List<Integer>> rankedIds) {
+        List<Integer> shardIds = new ArrayList<>(rankedIds.get(slice));
         shardIds.retainAll(
                 streams.getServers().stream().map(CutDownload.Replica::id).toList());
         if (shardIds.isEmpty()) {
             throw new CutFailedException(
                     position,
                     ErrorCode.UNAVAILABLE,
-                    "slice " + slice + " is on the shard servers " + map.getShardIds(slice)
+                    "slice " + slice + " is on the shard servers " + rankedIds.get(slice)
                             + ", of which this client's configuration lists none");
         }
-        Collections.rotate(shardIds, (int) Slices.mixBits(position + slice));
         return shardIds;
     }
 

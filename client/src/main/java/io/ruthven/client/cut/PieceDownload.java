@@ -14,13 +14,11 @@ import io.ruthven.protocol.wire.Request.GetPiecePart;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.Watermark;
-import java.util.BitSet;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -33,14 +31,11 @@ import org.jspecify.annotations.Nullable;
  * Decides which server sends which part of one cut of format 2. Thread-safe; hashing happens outside the lock.
  *
  * <p>Replicas are asked for the root, and the copies of each piece for its layout. Every server that has answered keeps a
- * window of part requests open, for its lowest pieces first, so parts leave as they are rendered, a faster server sends
+ * window of part requests open, in the order in which it renders, so parts leave as they are rendered, a faster server sends
  * more and a dead one nothing. Once the root has arrived, two copies have rendered each piece, and an idle server repeats
  * the requests that are overdue at another. When progress stops, a new round asks one more server for each piece.
  */
 final class PieceDownload implements Download {
-    /** Requests per stream: about 1 MB, which covers the bandwidth-delay product of a data center link. */
-    private static final int WINDOW = 8;
-
     /** A request is repeated when it is older than this plus twice the latency of the idle server. */
     private static final long MIN_HEDGE_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -63,67 +58,12 @@ final class PieceDownload implements Download {
             long roundTimeoutNs,
             long timeoutNs) {}
 
-    /** The use of one server. */
-    private static final class Link {
-        final int serverId;
-        final List<? extends CutStream> streams;
-        final int[] openCounts;
-        final Set<PartRequest> openRequests = new LinkedHashSet<>();
-
-        /** The pieces of which this server may be able to send an unrequested part. */
-        final BitSet candidateIndexes = new BitSet();
-
-        long latencyNs;
-        int layoutCount;
-
-        Link(int serverId, List<? extends CutStream> streams) {
-            this.serverId = serverId;
-            this.streams = streams;
-            openCounts = new int[streams.size()];
-        }
-
-        int findLeastBusyStream() {
-            int best = 0;
-            for (int index = 1; index < openCounts.length; index++) {
-                best = openCounts[index] < openCounts[best] ? index : best;
-            }
-            return best;
-        }
-    }
-
-    private static final class PartRequest {
-        final PieceTransfer transfer;
-        final int generation;
-        final int partIndex;
-        final int streamIndex;
-        final long sendNs;
-
-        /** A server has been asked for the same part later, and that request is repeated instead of this one. */
-        boolean isRepeated;
-
-        PartRequest(PieceTransfer transfer, int partIndex, int streamIndex, long sendNs) {
-            this.transfer = transfer;
-            this.generation = transfer.getGeneration();
-            this.partIndex = partIndex;
-            this.streamIndex = streamIndex;
-            this.sendNs = sendNs;
-        }
-
-        boolean isCurrent() {
-            return generation == transfer.getGeneration();
-        }
-
-        boolean isNeeded() {
-            return isCurrent() && transfer.isMissing(partIndex);
-        }
-    }
-
     private final Plan plan;
     private final Watermark watermark;
     private final PartCache cache;
     private final LongSupplier clockNs;
     private final Consumer<DownloadProgress> progressListener;
-    private final Map<Integer, Link> links = new LinkedHashMap<>();
+    private final Map<Integer, ServerLink> links = new LinkedHashMap<>();
     private final Map<Integer, PieceTransfer> transfers = new TreeMap<>();
     private final LinkMonitor linkMonitor;
     private final CompletableFuture<Cut> result = new CompletableFuture<>();
@@ -146,7 +86,7 @@ final class PieceDownload implements Download {
         this.clockNs = clockNs;
         this.progressListener = new ProgressReporter(progressListener);
         watermark = new Watermark(plan.position, 0); // The root determines every byte, and its source is checked.
-        servers.forEach(server -> links.put(server.id(), new Link(server.id(), server.streams())));
+        servers.forEach(server -> links.put(server.id(), new ServerLink(server.id(), server.streams())));
         linkMonitor = new LinkMonitor(
                 servers.stream().flatMap(server -> server.streams().stream()).toList());
         for (int pieceIndex : CutRoot.listPieceIndexes(plan.slices)) {
@@ -169,7 +109,16 @@ final class PieceDownload implements Download {
         lastRetryNs = lastProgressNs;
         setRoundTimeout(lastProgressNs, plan.roundTimeoutNs);
         requestRoot();
-        transfers.values().forEach(this::requestLayouts);
+        // Each server answers first for the pieces that it renders first, which then fill its windows.
+        Map<Integer, List<Runnable>> requestsByRank = new TreeMap<>();
+        for (PieceTransfer transfer : transfers.values()) {
+            for (int serverId : transfer.getSources().activateServers()) {
+                requestsByRank
+                        .computeIfAbsent(transfer.getSources().getRank(serverId), rank -> new ArrayList<>())
+                        .add(() -> requestLayout(getLink(serverId), transfer));
+            }
+        }
+        requestsByRank.values().forEach(requests -> requests.forEach(Runnable::run));
     }
 
     @Override
@@ -205,9 +154,9 @@ final class PieceDownload implements Download {
         plan.rootSources.startRound(serverId -> true);
         requestRoot();
         if (root != null) {
-            for (Link link : links.values()) {
-                List.copyOf(link.openRequests).forEach(request -> closeRequest(link, request));
-                transfers.keySet().forEach(link.candidateIndexes::set);
+            for (ServerLink link : links.values()) {
+                List.copyOf(link.getOpenRequests()).forEach(link::closeRequest);
+                transfers.values().forEach(link::addCandidate);
             }
         }
         for (PieceTransfer transfer : transfers.values()) {
@@ -236,8 +185,7 @@ final class PieceDownload implements Download {
         if (root == null) {
             for (int serverId : plan.rootSources.activateServers()) {
                 getLink(serverId)
-                        .streams
-                        .get(0)
+                        .selectNextStream()
                         .sendRequest(new GetCutRoot(plan.position), response -> onRoot(serverId, response));
             }
         }
@@ -286,22 +234,22 @@ final class PieceDownload implements Download {
         if (transfer.hasAllParts() || result.isDone()) {
             return;
         }
-        int generation = transfer.getGeneration();
-        for (int serverId : transfer.getSources().activateServers()) {
-            Link link = getLink(serverId);
-            link.streams
-                    .get(link.layoutCount++ % link.streams.size())
-                    .sendRequest(
-                            new GetPieceLayout(watermark, transfer.getPieceIndex()),
-                            response -> onLayout(link, transfer, generation, response));
-        }
+        transfer.getSources().activateServers().forEach(serverId -> requestLayout(getLink(serverId), transfer));
     }
 
-    private synchronized void onLayout(Link link, PieceTransfer transfer, int generation, Response response) {
+    private void requestLayout(ServerLink link, PieceTransfer transfer) {
+        int generation = transfer.getGeneration();
+        link.selectNextStream()
+                .sendRequest(
+                        new GetPieceLayout(watermark, transfer.getPieceIndex()),
+                        response -> onLayout(link, transfer, generation, response));
+    }
+
+    private synchronized void onLayout(ServerLink link, PieceTransfer transfer, int generation, Response response) {
         if (result.isDone()
                 || transfer.isVerified()
                 || generation != transfer.getGeneration()
-                || !transfer.getSources().isActive(link.serverId)) {
+                || !transfer.getSources().isActive(link.getServerId())) {
             return;
         }
         PieceLayout layout;
@@ -311,26 +259,22 @@ final class PieceDownload implements Download {
             layout = PieceLayout.decode(reader);
             reader.requireEnd();
         } catch (MalformedDataException e) {
-            dropServer(link, transfer, toFailure(link.serverId, response, e));
+            dropServer(link, transfer, toFailure(link.getServerId(), response, e));
             return;
         }
         if (!transfer.hasLayout() && generation == 0) {
             lastProgressNs = clockNs.getAsLong();
         }
-        transfer.addLayout(link.serverId, layout);
-        link.candidateIndexes.set(transfer.getPieceIndex());
+        transfer.addLayout(link.getServerId(), layout);
+        link.addCandidate(transfer);
         verifyPiece(transfer);
         requestLayouts(transfer);
         fillWindows(link);
     }
 
-    private void requestPart(Link link, PieceTransfer transfer, int partIndex) {
-        PartRequest request = new PartRequest(transfer, partIndex, link.findLeastBusyStream(), clockNs.getAsLong());
-        link.openCounts[request.streamIndex]++;
-        link.openRequests.add(request);
-        transfer.openRequest(partIndex);
-        link.streams
-                .get(request.streamIndex)
+    private void requestPart(ServerLink link, PieceTransfer transfer, int partIndex) {
+        PartRequest request = link.openRequest(transfer, partIndex, clockNs.getAsLong());
+        link.getStream(request.streamIndex)
                 .sendRequest(new GetPiecePart(watermark, transfer.getPieceIndex(), partIndex), response -> {
                     if (response instanceof Response.Data data && !result.isDone()) {
                         CutPart part = cache.copyPart(data.array(), data.offset(), data.length());
@@ -344,14 +288,14 @@ final class PieceDownload implements Download {
     }
 
     /** Returns whether the download has taken ownership of {@code part}. */
-    private synchronized boolean onPart(Link link, PartRequest request, CutPart part) {
+    private synchronized boolean onPart(ServerLink link, PartRequest request, CutPart part) {
         if (result.isDone()) {
             return false;
         }
-        closeRequest(link, request);
+        link.closeRequest(request);
         linkMonitor.recordPart(part.length(), request.sendNs);
         long nowNs = clockNs.getAsLong();
-        link.latencyNs = getAgeNs(request, nowNs);
+        link.setLatencyNs(getAgeNs(request, nowNs));
         boolean isNeeded = request.isNeeded();
         if (isNeeded) {
             lastProgressNs = request.transfer.isExhausted() ? lastProgressNs : nowNs;
@@ -362,34 +306,22 @@ final class PieceDownload implements Download {
         return isNeeded;
     }
 
-    private synchronized void onPartFailure(Link link, PartRequest request, Response response) {
-        if (result.isDone() || !closeRequest(link, request)) {
+    private synchronized void onPartFailure(ServerLink link, PartRequest request, Response response) {
+        if (result.isDone() || !link.closeRequest(request)) {
             return;
         }
         PieceTransfer transfer = request.transfer;
         if (request.isNeeded()) {
-            links.values().forEach(other -> other.candidateIndexes.set(transfer.getPieceIndex()));
-            if (transfer.isReady(link.serverId)) {
-                dropServer(link, transfer, toFailure(link.serverId, response, createUnexpected(response)));
+            links.values().forEach(other -> other.addCandidate(transfer));
+            if (transfer.isReady(link.getServerId())) {
+                dropServer(link, transfer, toFailure(link.getServerId(), response, createUnexpected(response)));
             }
         }
         links.values().forEach(this::fillWindows);
     }
 
-    /** Returns false if the request was already answered or given up. */
-    private boolean closeRequest(Link link, PartRequest request) {
-        if (!link.openRequests.remove(request)) {
-            return false;
-        }
-        link.openCounts[request.streamIndex]--;
-        if (request.isCurrent()) {
-            request.transfer.closeRequest(request.partIndex);
-        }
-        return true;
-    }
-
-    private void dropServer(Link link, PieceTransfer transfer, Failure failure) {
-        transfer.dropServer(link.serverId, failure);
+    private void dropServer(ServerLink link, PieceTransfer transfer, Failure failure) {
+        transfer.dropServer(link.getServerId(), failure);
         failIfRefused(transfer);
         requestLayouts(transfer);
     }
@@ -434,37 +366,32 @@ final class PieceDownload implements Download {
         result.complete(cut);
     }
 
-    private void fillWindows(Link link) {
-        int pieceIndex = link.candidateIndexes.nextSetBit(0);
-        while (pieceIndex >= 0 && link.openCounts[link.findLeastBusyStream()] < WINDOW && !result.isDone()) {
-            PieceTransfer transfer = Objects.requireNonNull(transfers.get(pieceIndex));
-            int partIndex = transfer.isReady(link.serverId) ? transfer.findUnrequestedIndex() : -1;
-            if (partIndex >= 0) {
-                requestPart(link, transfer, partIndex);
-            } else {
-                link.candidateIndexes.clear(pieceIndex);
-                pieceIndex = link.candidateIndexes.nextSetBit(pieceIndex);
-            }
+    private void fillWindows(ServerLink link) {
+        if (result.isDone()) {
+            return;
         }
-        if (root != null && !result.isDone() && link.openCounts[link.findLeastBusyStream()] == 0) {
+        for (PieceTransfer next = link.findNextPiece(); next != null; next = link.findNextPiece()) {
+            requestPart(link, next, next.findUnrequestedIndex());
+        }
+        if (root != null && link.hasIdleStream()) {
             repeatOverdueRequests(link);
         }
     }
 
-    private void repeatOverdueRequests(Link idle) {
+    private void repeatOverdueRequests(ServerLink idle) {
         long nowNs = clockNs.getAsLong();
-        for (Link other : links.values()) {
-            for (PartRequest request : other == idle ? List.<PartRequest>of() : other.openRequests) {
-                if (getAgeNs(request, nowNs) < MIN_HEDGE_DELAY_NS + 2 * idle.latencyNs) {
+        for (ServerLink other : links.values()) {
+            for (PartRequest request : other == idle ? List.<PartRequest>of() : other.getOpenRequests()) {
+                if (getAgeNs(request, nowNs) < MIN_HEDGE_DELAY_NS + 2 * idle.getLatencyNs()) {
                     break; // The later requests are younger.
                 }
                 if (!request.isRepeated
                         && request.isNeeded()
-                        && request.transfer.isReady(idle.serverId)
-                        && !hasRequest(idle, request)) {
+                        && request.transfer.isReady(idle.getServerId())
+                        && !idle.hasRequest(request.transfer, request.partIndex)) {
                     request.isRepeated = true;
                     requestPart(idle, request.transfer, request.partIndex);
-                    if (idle.openCounts[idle.findLeastBusyStream()] > 0) {
+                    if (!idle.hasIdleStream()) {
                         return;
                     }
                 }
@@ -472,18 +399,12 @@ final class PieceDownload implements Download {
         }
     }
 
-    private static boolean hasRequest(Link link, PartRequest original) {
-        return link.openRequests.stream()
-                .anyMatch(open ->
-                        open.transfer == original.transfer && open.partIndex == original.partIndex && open.isCurrent());
-    }
-
     /** Before the root, a request waits for the render and not for its link. */
     private long getAgeNs(PartRequest request, long nowNs) {
         return root == null ? 0 : nowNs - Math.max(request.sendNs, rootNs);
     }
 
-    private Link getLink(int serverId) {
+    private ServerLink getLink(int serverId) {
         return Objects.requireNonNull(links.get(serverId));
     }
 

@@ -81,8 +81,8 @@ final class PieceTransfer {
     }
 
     boolean hasAllParts() {
- return hasLayout && presentCount == parts.length;
-}
+        return hasLayout && presentCount == parts.length;
+    }
 
     boolean isVerified() {
         return verifiedPiece != null;

@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The servers that can send the root or one piece, and which of them a download has asked. Not thread-safe. */
 final class SourceSet {
-    /** In order of preference. */
+    private final List<Integer> rankedIds;
+
+    /** In the order in which to ask them: by rank, except that a server which has had its turn goes last. */
     private final List<Integer> serverIds;
 
     private final Set<Integer> activeIds = new HashSet<>();
@@ -24,14 +26,19 @@ final class SourceSet {
     private final Map<Integer, Failure> lastFailures = new TreeMap<>();
     private int targetCount;
 
-    /** {@code targetCount} servers are used at once. */
+    /** {@code serverIds} is in order of preference, and {@code targetCount} servers are used at once. */
     SourceSet(List<Integer> serverIds, int targetCount) {
+        rankedIds = serverIds;
         this.serverIds = new ArrayList<>(serverIds);
         this.targetCount = targetCount;
     }
 
     int getServerCount() {
         return serverIds.size();
+    }
+
+    int getRank(int serverId) {
+        return rankedIds.indexOf(serverId);
     }
 
     boolean isActive(int serverId) {

@@ -37,7 +37,8 @@ class PieceDownloadTest {
     private static final int SLICE_COUNT = 4;
     private static final TestPieces PIECES = TestPieces.ofRows(99, createRows(), SLICE_COUNT);
     private static final SliceRange ALL = SliceRange.ofAll(SLICE_COUNT);
-    private static final int PART_COUNT = PIECES.pieces().stream().mapToInt(piece -> piece.parts().size()).sum();
+    private static final int PART_COUNT =
+            PIECES.pieces().stream().mapToInt(piece -> piece.parts().size()).sum();
     private static final List<Integer> VOTER_IDS = List.of(1, 2, 3);
     private static final long MILLISECOND_NS = 1_000_000;
 
@@ -92,7 +93,8 @@ class PieceDownloadTest {
     void downloadsOnlyTheRequestedSlices() {
         assertDownloads(new SliceRange(2, 2), 1);
 
-        assertThat(countSentParts()).isEqualTo(1 + PIECES.pieces().get(4).parts().size());
+        assertThat(countSentParts())
+                .isEqualTo(1 + PIECES.pieces().get(4).parts().size());
     }
 
     @Test
@@ -103,7 +105,10 @@ class PieceDownloadTest {
 
         assertDownloads(ALL, 3);
 
-        assertThat(countSentParts()).isEqualTo(IntStream.range(0, SLICE_COUNT).map(PIECES.toCut()::getSliceChunkCount).sum());
+        assertThat(countSentParts())
+                .isEqualTo(IntStream.range(0, SLICE_COUNT)
+                        .map(PIECES.toCut()::getSliceChunkCount)
+                        .sum());
     }
 
     @Test
@@ -118,7 +123,8 @@ class PieceDownloadTest {
     @Test
     void oldCutSurvivesTwoCopiesThatStopAfterTheLayout() {
         for (int id : List.of(1, 4, 5)) {
-            servers.get(id).fault = (request, response) -> request instanceof Request.GetPieceLayout ? List.of(response) : List.of();
+            servers.get(id).fault =
+                    (request, response) -> request instanceof Request.GetPieceLayout ? List.of(response) : List.of();
         }
 
         assertDownloads(ALL, 1);
@@ -128,11 +134,14 @@ class PieceDownloadTest {
     void wrongPartCostsOnlyItselfOnceTheLayoutListsAllHashes() {
         listsHashes = true;
         servers.get(4).fault = (request, response) -> List.of(
-                request instanceof Request.GetPiecePart part && part.partIndex() == 0 ? damageData(response, 9) : response);
+                request instanceof Request.GetPiecePart part && part.partIndex() == 0
+                        ? damageData(response, 9)
+                        : response);
 
         assertDownloads(new SliceRange(0, 0), 1);
 
-        assertThat(countSentParts()).isEqualTo(2 + PIECES.pieces().get(2).parts().size());
+        assertThat(countSentParts())
+                .isEqualTo(2 + PIECES.pieces().get(2).parts().size());
     }
 
     @Test
@@ -195,7 +204,11 @@ class PieceDownloadTest {
                     case 0 -> List.of();
                     case 1 -> List.of(response, response);
                     case 2 -> List.of(new Response.Failure(ErrorCode.OVERLOADED, "overloaded"));
-                    case 3, 4 -> List.of(faultyIds.contains(id) ? damageData(response, random.nextInt(1 << random.nextInt(12))) : response);
+                    case 3, 4 ->
+                        List.of(
+                                faultyIds.contains(id)
+                                        ? damageData(response, random.nextInt(1 << random.nextInt(12)))
+                                        : response);
                     default -> List.of(response);
                 };
             });
@@ -212,7 +225,10 @@ class PieceDownloadTest {
 
     private void assertDownloads(SliceRange slices, int copyCount) {
         try (Cut cut = runDownload(slices, copyCount).join()) {
-            assertThat(Arrays.mismatch(TestPieces.toFile(cut), TestPieces.toFile(PIECES.toCut().selectSlices(slices)))).isEqualTo(-1);
+            assertThat(Arrays.mismatch(
+                            TestPieces.toFile(cut),
+                            TestPieces.toFile(PIECES.toCut().selectSlices(slices))))
+                    .isEqualTo(-1);
         }
     }
 
@@ -220,7 +236,9 @@ class PieceDownloadTest {
         assertThatThrownBy(runDownload(ALL, 3)::join)
                 .cause()
                 .hasMessageContaining(expectedMessage)
-                .isInstanceOfSatisfying(CutFailedException.class, failure -> assertThat(failure.getCode()).isEqualTo(code));
+                .isInstanceOfSatisfying(
+                        CutFailedException.class,
+                        failure -> assertThat(failure.getCode()).isEqualTo(code));
     }
 
     private CompletableFuture<Cut> runDownload(SliceRange slices, int copyCount) {
@@ -257,7 +275,9 @@ class PieceDownloadTest {
 
     private static List<Integer> listCopies(int pieceIndex) {
         int slice = pieceIndex - CutRoot.FIRST_SLICE_PIECE;
-        return slice < 0 ? VOTER_IDS : IntStream.range(0, 3).mapToObj(copy -> 4 + (slice + copy) % 4).toList();
+        return slice < 0
+                ? VOTER_IDS
+                : IntStream.range(0, 3).mapToObj(copy -> 4 + (slice + copy) % 4).toList();
     }
 
     private int countSentParts() {
@@ -274,7 +294,8 @@ class PieceDownloadTest {
         if (request instanceof Request.GetPieceLayout layout) {
             ByteWriter writer = new ByteWriter();
             new PieceLayout(PIECES.pieces().get(layout.pieceIndex()).parts().stream()
-                            .map(part -> Optional.of(PieceHash.ofDigest(part.digest())).filter(hash -> listsHashes))
+                            .map(part -> Optional.of(PieceHash.ofDigest(part.digest()))
+                                    .filter(hash -> listsHashes))
                             .toList())
                     .encode(writer);
             return new Response.Data(writer.toByteArray());

@@ -38,7 +38,10 @@ class SliceMergeTest {
         int[] expectedRows = IntStream.range(0, rowCount)
                 .filter(row -> slices.containsSlice(Slices.getSlice(rows.getAccountId(row), sliceCount)))
                 .toArray();
-        long[] expected = Arrays.stream(expectedRows).boxed().flatMapToLong(row -> streamFields(rows, row)).toArray();
+        long[] expected = Arrays.stream(expectedRows)
+                .boxed()
+                .flatMapToLong(row -> streamFields(rows, row))
+                .toArray();
         Cut cut = TestPieces.ofRows(1, rows, sliceCount).toCut().selectSlices(slices);
 
         long[] chunkFields = IntStream.range(0, cut.getChunkCount())
@@ -47,19 +50,29 @@ class SliceMergeTest {
                 .flatMapToLong(chunkIndex -> {
                     RowBatch chunk = new RowBatch();
                     cut.decodeChunk(chunkIndex, chunk);
-                    assertThat(chunk.getRowCount()).isEqualTo(Math.min(CHUNK, expectedRows.length - chunkIndex * CHUNK));
-                    return IntStream.range(0, chunk.getRowCount()).boxed().flatMapToLong(row -> streamFields(chunk, row));
+                    assertThat(chunk.getRowCount())
+                            .isEqualTo(Math.min(CHUNK, expectedRows.length - chunkIndex * CHUNK));
+                    return IntStream.range(0, chunk.getRowCount())
+                            .boxed()
+                            .flatMapToLong(row -> streamFields(chunk, row));
                 })
                 .toArray();
         LongStream.Builder cursorFields = LongStream.builder();
         for (RowCursor cursor = cut.openCursor(); cursor.advance(); ) {
-            cursorFields.add(cursor.getKey()).add(cursor.getQuantity()).add(cursor.getCash().high()).add(cursor.getCash().low());
+            cursorFields
+                    .add(cursor.getKey())
+                    .add(cursor.getQuantity())
+                    .add(cursor.getCash().high())
+                    .add(cursor.getCash().low());
         }
 
         assertThat(Arrays.mismatch(chunkFields, expected)).isEqualTo(-1);
         assertThat(Arrays.mismatch(cursorFields.build().toArray(), expected)).isEqualTo(-1);
         assertThat(cut.decodeAccounts().stream().mapToInt(Account::id).toArray())
-                .isEqualTo(Arrays.stream(expectedRows).map(rows::getAccountId).distinct().toArray());
+                .isEqualTo(Arrays.stream(expectedRows)
+                        .map(rows::getAccountId)
+                        .distinct()
+                        .toArray());
     }
 
     @Test
@@ -79,8 +92,9 @@ class SliceMergeTest {
     @Test
     void refusesReorderedChunksEvenWithMatchingHashes() {
         TestPieces original = TestPieces.ofRows(1, createRows(14 * CHUNK, 2000), 2);
-        List<Integer> rowCounts =
-                original.root().slices().stream().map(slice -> (int) slice.summary().rowCount()).toList();
+        List<Integer> rowCounts = original.root().slices().stream()
+                .map(slice -> (int) slice.summary().rowCount())
+                .toList();
         List<CutPart> parts = original.pieces().get(2).parts();
         for (int index = parts.size() - original.toCut().getSliceChunkCount(0); index < parts.size() - 2; index++) {
             List<CutPart> swapped = new ArrayList<>(parts);
@@ -95,11 +109,15 @@ class SliceMergeTest {
 
     @Test
     void newAccountChangesOnePart() {
-        List<Integer> ids = new ArrayList<>(IntStream.range(1, 20_000).map(id -> 2 * id).boxed().toList());
+        List<Integer> ids = new ArrayList<>(
+                IntStream.range(1, 20_000).map(id -> 2 * id).boxed().toList());
         List<String> before = listPartDigests(ids, 1);
         ids.add(5000, 10_001);
 
-        assertThat(listPartDigests(ids, 1)).hasSizeGreaterThan(5).filteredOn(digest -> !before.contains(digest)).hasSize(1);
+        assertThat(listPartDigests(ids, 1))
+                .hasSizeGreaterThan(5)
+                .filteredOn(digest -> !before.contains(digest))
+                .hasSize(1);
     }
 
     @Test
@@ -118,8 +136,10 @@ class SliceMergeTest {
         coverage.addSlices("a", 8, new SliceRange(5, 6));
 
         assertThatThrownBy(coverage::requireComplete).hasMessage("slices 2-4 of cut a are missing");
-        assertThatThrownBy(() -> coverage.addSlices("a", 8, new SliceRange(2, 5))).hasMessageContaining("slice 5 of cut a occurs twice");
-        assertThatThrownBy(() -> coverage.addSlices("b", 8, new SliceRange(2, 4))).hasMessageContaining("belong to cut b");
+        assertThatThrownBy(() -> coverage.addSlices("a", 8, new SliceRange(2, 5)))
+                .hasMessageContaining("slice 5 of cut a occurs twice");
+        assertThatThrownBy(() -> coverage.addSlices("b", 8, new SliceRange(2, 4)))
+                .hasMessageContaining("belong to cut b");
         coverage.addSlices("a", 8, new SliceRange(2, 4));
         assertThatThrownBy(coverage::requireComplete).hasMessageContaining("slices 7-7");
         coverage.addSlices("a", 8, new SliceRange(7, 7));
@@ -127,7 +147,11 @@ class SliceMergeTest {
     }
 
     private static List<String> listPartDigests(List<Integer> ids, int entryBytes) {
-        return SectionWriter.encodeParts(PieceSection.ACCOUNTS, ids, id -> id, (id, writer) -> writer.writeByte(id).writeRaw(new byte[entryBytes], 1, entryBytes - 1))
+        return SectionWriter.encodeParts(
+                        PieceSection.ACCOUNTS,
+                        ids,
+                        id -> id,
+                        (id, writer) -> writer.writeByte(id).writeRaw(new byte[entryBytes], 1, entryBytes - 1))
                 .stream()
                 .map(part -> Arrays.toString(part.digest()))
                 .toList();
@@ -148,7 +172,8 @@ class SliceMergeTest {
             accountId = count == remainingCount ? Integer.MAX_VALUE : accountId + 1 + random.nextInt(3);
             for (int index = 1; index <= count; index++) {
                 long cash = random.nextLong() >> random.nextInt(Long.SIZE);
-                rows.addRow(RowKey.pack(accountId, 3 * index), random.nextInt(), index % 50 == 0 ? 5 : cash >> 63, cash);
+                rows.addRow(
+                        RowKey.pack(accountId, 3 * index), random.nextInt(), index % 50 == 0 ? 5 : cash >> 63, cash);
             }
         }
         return rows;
