@@ -9,6 +9,7 @@ import io.ruthven.cli.framework.UsageException;
 import io.ruthven.cli.local.LocalCluster;
 import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.protocol.ClusterIds;
 import io.ruthven.server.settings.ReplicaSettings;
 import io.ruthven.server.store.Backup;
 import io.ruthven.storage.file.DataDirectory;
@@ -118,7 +119,9 @@ public final class RestoreCommand extends BaseCommand {
     private UUID resolveClusterId(BackupManifest manifest) {
         String suffix = String.format(Locale.ROOT, "%.8s", manifest.checksum());
         if (givenClusterId == null) {
-            String random = UUID.randomUUID().toString();
+            String random = ClusterIds.inheritLineage(
+                            UUID.randomUUID(), manifest.summary().clusterId())
+                    .toString();
             return UUID.fromString(random.substring(0, random.length() - suffix.length()) + suffix);
         }
         if (!givenClusterId.toString().endsWith(suffix)) {
