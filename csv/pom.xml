@@ -7,7 +7,7 @@
     <version>0.4.0</version>
   </parent>
   <artifactId>ruthven-csv</artifactId>
-  <description>The reader behind every CSV input, and the meaning of a booking's fields</description>
+  <description>The reader behind every CSV input and of fills as JSON, and the meaning of a booking's fields</description>
 
   <dependencies>
     <dependency>
@@ -18,6 +18,10 @@
     <dependency>
       <groupId>de.siegmar</groupId>
       <artifactId>fastcsv</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -1,5 +1,6 @@
 package io.ruthven.http;
 
+import io.ruthven.csv.json.JsonFields;
 import io.ruthven.http.transport.Exchange;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.handshake.Purpose;
@@ -117,7 +118,7 @@ final class ApiCall implements AutoCloseable {
                 MEMORY_PER_BODY_BYTE * (declaredLength == Exchange.UNKNOWN_LENGTH ? maxBytes : declaredLength));
         byte[] body = exchange.readBody(maxBytes + 1);
         checkBodyLength(body.length, maxBytes);
-        return reservation.runParser(() -> new JsonFields(Json.parseTree(body), "body").checkNames(fieldNames));
+        return reservation.runParser(() -> JsonFields.parseObject(body, "body").checkNames(fieldNames));
     }
 
     LocalSession openSession(Purpose purpose) {

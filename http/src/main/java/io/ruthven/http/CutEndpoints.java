@@ -1,6 +1,7 @@
 package io.ruthven.http;
 
 import io.ruthven.client.HistoryToken;
+import io.ruthven.csv.json.JsonFields;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.command.AdvanceLogTime;

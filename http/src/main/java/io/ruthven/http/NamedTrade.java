@@ -3,6 +3,7 @@ package io.ruthven.http;
 import io.ruthven.csv.InputField;
 import io.ruthven.csv.KeyKind;
 import io.ruthven.csv.booking.ReferenceIndex;
+import io.ruthven.csv.json.JsonFields;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.Execution;

@@ -1,5 +1,6 @@
 package io.ruthven.http;
 
+import io.ruthven.csv.json.JsonInputException;
 import io.ruthven.http.transport.Exchange;
 import io.ruthven.protocol.command.InvalidCommandException;
 import io.ruthven.protocol.wire.ErrorCode;
@@ -129,7 +130,10 @@ final class Router {
         if (failure instanceof ApiException error) {
             return error;
         }
-        if (failure instanceof InvalidCommandException) {
+        if (failure instanceof JsonInputException error && error.isTooLarge()) {
+            return ApiException.ofTooLarge(String.valueOf(error.getMessage()));
+        }
+        if (failure instanceof InvalidCommandException || failure instanceof JsonInputException) {
             return ApiException.ofBadRequest(String.valueOf(failure.getMessage()));
         }
         LOG.error("An HTTP request failed", failure);

@@ -1,4 +1,4 @@
-package io.ruthven.http;
+package io.ruthven.csv.json;
 
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.InputField;
@@ -6,6 +6,8 @@ import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -20,11 +22,14 @@ record JsonField(
     private static final int MAX_VALUE_LENGTH = 256;
     private static final Pattern INTEGER = Pattern.compile("0|-?[1-9]\\d*");
 
+    /** Bounded, because the names are those of columns and not of the input. */
+    private static final Map<String, String> NORMALIZED_NAMES = new ConcurrentHashMap<>();
+
     JsonField {
         if (!value.isMissingNode()
                 && !value.isNull()
                 && ((!value.isString() && !value.isNumber()) || value.asString().length() > MAX_VALUE_LENGTH)) {
-            throw ApiException.ofBadRequest(objectPath + ": field " + name + " must be a string or number of at most "
+            throw new JsonInputException(objectPath + ": field " + name + " must be a string or number of at most "
                     + MAX_VALUE_LENGTH + " characters");
         }
     }
@@ -41,7 +46,7 @@ record JsonField(
 
     @Override
     public String getNormalizedName() {
-        return CsvColumn.normalizeName(name);
+        return NORMALIZED_NAMES.computeIfAbsent(name, CsvColumn::normalizeName);
     }
 
     @Override
@@ -62,7 +67,7 @@ record JsonField(
     @Override
     public String getText() {
         if (isEmpty()) {
-            throw ApiException.ofBadRequest(objectPath + ": field " + name + " is missing");
+            throw new JsonInputException(objectPath + ": field " + name + " is missing");
         }
         return value.asString();
     }
@@ -100,8 +105,8 @@ record JsonField(
     }
 
     @Override
-    public ApiException createError(String problem) {
-        return ApiException.ofBadRequest(
+    public JsonInputException createError(String problem) {
+        return new JsonInputException(
                 objectPath + ": field " + name + " has the invalid value " + value + ": " + problem);
     }
 

@@ -1,4 +1,4 @@
-package io.ruthven.http;
+package io.ruthven.csv.json;
 
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.InputField;
@@ -6,6 +6,7 @@ import io.ruthven.csv.KeyKind;
 import io.ruthven.csv.booking.Columns;
 import io.ruthven.csv.booking.ReferenceIndex;
 import io.ruthven.csv.booking.SignedQuantity;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -13,10 +14,19 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.MissingNode;
 
-/** Reads one object of a request body. An error names the field's path and value. */
-final class JsonFields {
+/** Reads one JSON object. An error names the field's path and value. */
+public final class JsonFields {
     /** The readers of these columns compare the meaning of two names. Any other values must have equal text. */
     private static final Set<CsvColumn> COMPARED_COLUMNS = Set.of(
             ReferenceIndex.ACCOUNT_COLUMN,
@@ -27,11 +37,27 @@ final class JsonFields {
             Columns.CURRENCY,
             Columns.MULTIPLIER);
 
+    private static final Comparator<JsonField> STATED_FIRST =
+            Comparator.comparing(JsonField::isEmpty).thenComparing(field -> !field.isPresent());
+
+    /** Above the largest batch of fills. A tree needs about 100 bytes per token, however short its text. */
+    private static final int MAX_TOKEN_COUNT = 50_000;
+
+    private static final ObjectReader TREE_READER = JsonMapper.builder(JsonFactory.builder()
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxTokenCount(MAX_TOKEN_COUNT)
+                            .build())
+                    .build())
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS, DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .build()
+            .readerFor(JsonNode.class);
+
     private final JsonNode object;
     private final String path;
     private final Set<String> requestedNames = new HashSet<>();
 
-    JsonFields(JsonNode object, String path) {
+    private JsonFields(JsonNode object, String path) {
         this.object = object;
         this.path = path;
         if (!object.isObject()) {
@@ -39,7 +65,24 @@ final class JsonFields {
         }
     }
 
-    JsonFields checkNames(Set<String> allowedNames) {
+    /** Parses the object in {@code bytes}, which error messages call {@code path}. */
+    public static JsonFields parseObject(byte[] bytes, String path) {
+        try {
+            return new JsonFields(TREE_READER.readTree(bytes), path);
+        } catch (StreamConstraintsException e) {
+            throw new JsonInputException("the " + path + " exceeds a limit: " + e.getOriginalMessage(), true);
+        } catch (NumberFormatException e) {
+            throw new JsonInputException("the " + path + " has a number that is out of range: " + e.getMessage());
+        } catch (JacksonException e) {
+            throw new JsonInputException("the " + path + " is not valid JSON: " + e.getOriginalMessage());
+        }
+    }
+
+    public boolean hasField(String name) {
+        return object.has(name);
+    }
+
+    public JsonFields checkNames(Set<String> allowedNames) {
         for (String name : object.propertyNames()) {
             if (!allowedNames.contains(name)) {
                 throw createError("unknown field " + name);
@@ -54,16 +97,19 @@ final class JsonFields {
     }
 
     /** Returns the first name of {@code column} that has a value, with the second as its synonym.  */
-    InputField getField(CsvColumn column) {
-        List<JsonField> fields = column.names().stream()
-                .filter(object::has)
-                .map(name -> createField(name, null))
-                .sorted(Comparator.comparing(JsonField::isEmpty).thenComparing(field -> !field.isPresent()))
-                .toList();
-        if (fields.isEmpty()) {
-            return createField(column.names().get(0), null);
+    public InputField getField(CsvColumn column) {
+        List<JsonField> fields = new ArrayList<>(1);
+        for (String name : column.names()) {
+            JsonNode value = object.get(name);
+            if (value != null) {
+                fields.add(new JsonField(path, name, value, null));
+                requestedNames.add(name);
+            }
         }
-        fields.forEach(field -> requestedNames.add(field.name()));
+        if (fields.isEmpty()) {
+            return new JsonField(path, column.names().get(0), MissingNode.getInstance(), null);
+        }
+        fields.sort(STATED_FIRST);
         JsonField first = fields.get(0);
         if (fields.size() == 1 || fields.get(1).isEmpty()) {
             return first;
@@ -85,7 +131,7 @@ final class JsonFields {
                 && second.value().isNumber();
     }
 
-    Optional<String> findText(String name) {
+    public Optional<String> findText(String name) {
         return Optional.of(createField(name, null))
                 .filter(JsonField::isPresent)
                 .map(field -> field.value().asString());
@@ -101,8 +147,8 @@ final class JsonFields {
                 .toList();
     }
 
-    ApiException createError(String problem) {
-        return ApiException.ofBadRequest(path + ": " + problem);
+    public JsonInputException createError(String problem) {
+        return new JsonInputException(path + ": " + problem);
     }
 
     private JsonField createField(String name, @Nullable JsonField synonym) {
