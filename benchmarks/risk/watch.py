@@ -31,7 +31,7 @@ def load_marks_forever(marks: dict[str, float], interval_seconds: int) -> None:
         time.sleep(-time.time() % interval_seconds)
         rows = "".join(f"{symbol},{mark * random.uniform(0.99, 1.01):.4f}\n" for symbol, mark in marks.items())
         version = f"--marks-version={time.time_ns()}"
-        run_ruthven("load", "marks", "/dev/stdin", version, input_text="symbol,mark\n" + rows)
+        run_ruthven("load", "marks", "/dev/stdin", version, "--as-of=now", input_text="symbol,mark\n" + rows)
 
 
 def write_prices(path: Path, marks: dict[str, float]) -> None:

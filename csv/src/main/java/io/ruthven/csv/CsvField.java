@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.text.Normalizer;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.util.Locale;
 import java.util.Map;
@@ -340,7 +341,8 @@ public final class CsvField implements InputField {
 
     private Instant toInstant(Timestamp timestamp) {
         return timestamp
-                .findInstant(input.getTimeZone())
+                .findTime(input.getTimeZone())
+                .map(OffsetDateTime::toInstant)
                 .orElseThrow(
                         () -> createError("expected a time with a UTC offset, or --time-zone for times without one"));
     }

@@ -315,13 +315,13 @@ public final class CsvInput implements AutoCloseable {
         return scanner.hasRow(fields, predicate);
     }
 
-    @Nullable
-    ZoneId getTimeZone() {
+    /** Returns the stated zone of times without an offset. */
+    public @Nullable ZoneId getTimeZone() {
         return timeZone;
     }
 
-    @Nullable
-    ZoneId getDateZone() {
+    /** Returns the stated zone that gives a time its date. */
+    public @Nullable ZoneId getDateZone() {
         return dateZone;
     }
 

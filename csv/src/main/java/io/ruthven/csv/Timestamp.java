@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
@@ -53,10 +54,10 @@ public record Timestamp(LocalDateTime localTime, @Nullable ZoneOffset offset) {
         }
     }
 
-    /** Returns the instant, unless both the offset and {@code timeZone} are absent. */
-    public Optional<Instant> findInstant(@Nullable ZoneId timeZone) {
+    /** Returns the time with its offset, unless both that and {@code timeZone} are absent. */
+    public Optional<OffsetDateTime> findTime(@Nullable ZoneId timeZone) {
         return Optional.ofNullable(offset != null ? offset : timeZone)
-                .map(zone -> localTime.atZone(zone).toInstant());
+                .map(zone -> localTime.atZone(zone).toOffsetDateTime());
     }
 
     private static int parseHour(String digits, @Nullable String half) {

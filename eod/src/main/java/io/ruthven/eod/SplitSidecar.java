@@ -3,24 +3,32 @@ package io.ruthven.eod;
 import io.ruthven.client.Awaiter;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.file.OutputFile;
+import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.BookedAction;
+import io.ruthven.protocol.command.MarksDate;
 import io.ruthven.protocol.command.RetiredSplit;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.UnlistedAction;
 import io.ruthven.risk.scenario.SplitHistory;
+import io.ruthven.risk.scenario.SplitMerger;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Saves the splits that precede a cut beside its file, so that an offline risk report can convert price histories. */
 public final class SplitSidecar {
@@ -29,6 +37,7 @@ public final class SplitSidecar {
     /** Falls back to {@link SplitHistory#inferFromCut} if the replicas are too old to list their splits. */
     public static SplitHistory fetchSplits(RuthvenClient client, Awaiter awaiter, Cut cut) {
         try {
+            CompletableFuture<@Nullable LocalDate> marksDate = fetchMarksDate(client, cut);
             // In this order, because a split can move from each list to the next.
             List<UnlistedAction> unlisted =
                     awaiter.await(client.findUnlistedActions()).value();
@@ -62,7 +71,8 @@ public final class SplitSidecar {
                                     .map(UnlistedAction::instrumentId)
                                     .collect(Collectors.toSet()),
                             retiredSymbols)
-                    .forCut(cut);
+                    .forCut(cut)
+                    .withMarksDate(awaiter.await(marksDate));
         } catch (CompletionException e) {
             if (RequestFailedException.fromCause(e).getCode() != ErrorCode.MALFORMED_REQUEST) {
                 throw e;
@@ -71,16 +81,42 @@ public final class SplitSidecar {
         }
     }
 
-    /** Returns the splits after {@code position} that are not reversed, including those of retired instruments. */
-    public static List<SplitHistory.Entry> fetchLaterSplits(RuthvenClient client, long position) {
-        return Stream.concat(
-                        client.listSplits().join().value().stream(),
-                        client.listRemovedSplits().join().value().stream()
-                                .filter(booked ->
-                                        RetiredSplit.findSymbol(booked.action()).isPresent()))
-                .filter(booked -> booked.position() > position)
-                .map(SplitSidecar::toEntry)
-                .toList();
+    /** Adds the splits after {@code position} that are not reversed, including those of retired instruments. */
+    public static void fetchLaterSplits(RuthvenClient client, long position, SplitMerger merger) {
+        List<BookedAction<Split>> splits =
+                new ArrayList<>(client.listSplits().join().value());
+        Set<Integer> reversedIds = new HashSet<>();
+        for (BookedAction<Split> removed : client.listRemovedSplits().join().value()) {
+            if (RetiredSplit.findSymbol(removed.action()).isPresent()) {
+                splits.add(removed);
+            } else if (removed.position() <= position && removed.lastPosition() > position) {
+                reversedIds.add(removed.action().instrumentId());
+            }
+        }
+        merger.addLaterSplits(
+                splits.stream()
+                        .filter(booked -> booked.position() > position)
+                        .map(SplitSidecar::toEntry)
+                        .toList(),
+                reversedIds);
+    }
+
+    /** Completes with null if the cut has no marks, if the replicas no longer hold its version, or if they are too old to tell. */
+    public static CompletableFuture<@Nullable LocalDate> fetchMarksDate(RuthvenClient client, Cut cut) {
+        return client.query(Query.Table.MARKS_DATES).handle((answer, failure) -> {
+            if (failure != null && RequestFailedException.fromCause(failure).getCode() != ErrorCode.MALFORMED_REQUEST) {
+                throw new CompletionException(RequestFailedException.fromCause(failure));
+            }
+            return failure != null
+                    ? null
+                    : new ByteReader(answer.value())
+                            .readList(MarksDate::decode).stream()
+                                    .filter(version -> version.versionName()
+                                            .equals(cut.getHeader().marksVersion()))
+                                    .map(MarksDate::date)
+                                    .findFirst()
+                                    .orElse(null);
+        });
     }
 
     public static void saveSplits(RuthvenClient client, Cut cut, Path cutFile) throws IOException {

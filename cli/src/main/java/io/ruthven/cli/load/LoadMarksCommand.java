@@ -29,7 +29,10 @@ import picocli.CommandLine.Parameters;
 /** {@code ruthven load marks}. */
 @Command(
         name = "marks",
-        description = {"Load an immutable version of marks and exchange rates.", "Columns: instrument_id, mark."})
+        description = {
+            "Load an immutable version of marks and exchange rates.",
+            "Columns: instrument_id, mark; date, unless --as-of is given or these are the cluster's first marks."
+        })
 final class LoadMarksCommand extends ClientCommand {
     @Parameters(paramLabel = "FILE", description = "The marks.")
     private Path file;
@@ -45,9 +48,10 @@ final class LoadMarksCommand extends ClientCommand {
 
     @Option(
             names = "--as-of",
-            paramLabel = "TIME",
-            description = "When the marks were observed, such as 2026-03-02T16:00:00-05:00 (default: now).")
-    private @Nullable OffsetDateTime asOf;
+            paramLabel = "TIME|now",
+            description =
+                    "When the marks were observed, such as 2026-03-02T16:00:00-05:00 (default: the latest in the column date).")
+    private @Nullable String asOfOption;
 
     @Option(
             names = "--base",
@@ -61,7 +65,7 @@ final class LoadMarksCommand extends ClientCommand {
     @Override
     protected ExitStatus runWithClient(RuthvenClient client) {
         CsvOptions options = formatOptions.toCsvOptions();
-        MarksDateCheck dateCheck = new MarksDateCheck(asOf, OffsetDateTime.now(ZoneId.systemDefault()));
+        MarksDateCheck dateCheck = new MarksDateCheck(asOfOption, OffsetDateTime.now(ZoneId.systemDefault()));
         List<Mark> marks = MarksFiles.readMarks(
                 file,
                 exchangeRatesFile == null ? options : MarksFiles.selectRules(options, false),
@@ -69,8 +73,11 @@ final class LoadMarksCommand extends ClientCommand {
                 new RetiredInstrumentFinder(client),
                 !baseVersion.isEmpty(),
                 dateCheck);
+        OffsetDateTime asOf = dateCheck.resolveTime(() -> {
+            List<String> names = client.getSummary().join().value().marksVersions();
+            return !names.isEmpty() && !names.contains(versionName);
+        });
         dateCheck.checkMarks(marks, () -> client.listSplits().join().value());
-        dateCheck.checkNames(versionName, file, () -> client.getSummary().join().value());
         MarksVersion version = MarksVersion.of(
                 versionName,
                 marks,
@@ -80,6 +87,11 @@ final class LoadMarksCommand extends ClientCommand {
         Result result = stageDates(client, version.toDateCommands(dateCheck.getOtherDates()))
                 .orElseGet(() -> ReferenceDataLoader.loadMarks(client, version, baseVersion, asOf)
                         .join());
+        if (result.status() == Status.CONFLICT && asOfOption == null && asOf != null) {
+            // The version exists. On the date of its rows, the same file got the time of its load.
+            result = ReferenceDataLoader.loadMarks(client, version, baseVersion, null)
+                    .join();
+        }
         if (result.status() == Status.CONFLICT) {
             printMessage("marks version '" + versionName + "' cannot change; load " + file + " under a new name");
         }

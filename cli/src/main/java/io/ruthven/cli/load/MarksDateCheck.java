@@ -2,35 +2,30 @@ package io.ruthven.cli.load;
 
 import io.ruthven.cli.framework.UsageException;
 import io.ruthven.csv.CsvColumn;
-import io.ruthven.csv.CsvException;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
+import io.ruthven.csv.Timestamp;
+import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.command.BookedAction;
-import io.ruthven.protocol.command.CutInfo;
-import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.command.Split;
-import java.nio.file.Path;
-import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.time.format.DateTimeParseException;
-import java.time.temporal.ChronoUnit;
+import java.time.ZonedDateTime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Refuses marks whose date is in doubt, because the date decides their units and whether they become live. */
+/** Takes the time of a marks version from {@code --as-of} or its rows. The date decides the marks' units and whether they become live. */
 final class MarksDateCheck {
     private static final CsvColumn DATE = CsvColumn.ofText(
                     "date",
@@ -48,87 +43,113 @@ final class MarksDateCheck {
     /** Beyond any trade date that {@code eod} accepts, and short of a mistyped year. */
     private static final int MAX_DAYS_AHEAD = 30;
 
-    private static final Pattern DATE_IN_NAME = Pattern.compile("(?<!\\d)(\\d{4})[-_.]?(\\d\\d)[-_.]?(\\d\\d)");
+    private static final Pattern TIME_WITHOUT_DATE = Pattern.compile("(?i)T?\\d{1,2}:\\d\\d[-+:.\\dZ]*( ?[AP]M)?");
 
-    private static final Pattern UTC_TIME =
-            Pattern.compile("(?i).+[ T-](?<time>\\d\\d:[\\d:.]+) ?(Z|UTC|GMT|\\+00(:?00)?)");
+    /** {@code time} is null unless the row states an instant. */
+    private record RowDate(LocalDate writtenDate, @Nullable OffsetDateTime time, long lineNumber) {}
 
-    /** {@code date} applies if every UTC time in the column is midnight, and {@code marketDate} otherwise. */
-    private record RowDate(LocalDate date, LocalDate marketDate, String location) {}
-
-    /** The date that the cluster gives all marks of the version. */
-    private final LocalDate versionDate;
-
-    private final Map<Integer, RowDate> otherDatesByInstrumentId = new HashMap<>();
-    private Supplier<String> describeLocation = () -> "";
-    private @Nullable CsvField dateField;
-    private final @Nullable OffsetDateTime asOf;
+    private final Map<Integer, RowDate> datesByInstrumentId = new HashMap<>();
+    private final boolean isTimeStated;
     private final OffsetDateTime now;
+    /** Null stands for the log time of the first load. */
+    private @Nullable OffsetDateTime asOf;
 
-    private boolean hasUtcTimeOfDay;
-    private @Nullable LocalDate latestDate;
-    private @Nullable CsvException latestDateError;
+    private @Nullable CsvInput input;
+    private @Nullable CsvField dateField;
+    private boolean hasTimeOfDay;
 
-    /** {@code now} has the offset of this machine's time zone. */
-    MarksDateCheck(@Nullable OffsetDateTime asOf, OffsetDateTime now) {
-        this.asOf = asOf;
+    /**
+     * @param asOfOption a time, {@code now}, or null
+     * @param now has the offset of this machine's time zone
+     */
+    MarksDateCheck(@Nullable String asOfOption, OffsetDateTime now) {
         this.now = now;
-        versionDate = (asOf != null ? asOf : now.withOffsetSameInstant(ZoneOffset.UTC)).toLocalDate();
-        if (asOf != null && asOf.isAfter(now.plusDays(MAX_DAYS_AHEAD))) {
-            throw new UsageException("--as-of " + asOf + " is more than " + MAX_DAYS_AHEAD + " days in the future");
+        isTimeStated = asOfOption != null;
+        try {
+            asOf = asOfOption == null || asOfOption.equalsIgnoreCase("now") ? null : EpochMicros.parseTime(asOfOption);
+        } catch (IllegalArgumentException e) {
+            throw new UsageException("--as-of: " + e.getMessage());
         }
     }
 
-    /** Selects the date column of {@code input}, if it has one. */
-    void selectColumn(CsvInput input) {
-        dateField = input.getField(DATE);
-        describeLocation = () -> input.getFileName() + ", line " + input.getLineNumber();
+    /** Selects the date column of {@code marksInput}, if it has one. */
+    void selectColumn(CsvInput marksInput) {
+        input = marksInput;
+        dateField = marksInput.getField(DATE);
     }
 
     /** Records the date of the current row, which may be that of an instrument's last trade. */
     void observeRow(int instrumentId) {
         CsvField field = Objects.requireNonNull(dateField);
-        LocalDate date = field.isEmpty() ? null : findDate(field);
-        if (date == null) {
-            if (asOf == null && !field.isEmpty()) {
-                throw field.createError("cannot tell the date of the marks; pass --as-of");
-            }
+        if (field.isEmpty()
+                || field.isMissingValueMarker()
+                || TIME_WITHOUT_DATE.matcher(field.getText()).matches()) {
             return;
         }
-        recordDate(instrumentId, date, findUtcTime(field, date));
-        LocalDate localDate = findLocalDate(field).orElse(date);
-        if (latestDate == null || localDate.isAfter(latestDate)) {
-            latestDate = localDate;
-            latestDateError = field.createError("the latest marks are not of today, " + now.toLocalDate()
-                    + "; pass --as-of with the time at which they were observed");
+        CsvInput rows = Objects.requireNonNull(input);
+        Timestamp timestamp = field.findTimestamp().orElse(null);
+        OffsetDateTime time = timestamp == null
+                ? null
+                : timestamp.findTime(rows.getTimeZone()).orElse(null);
+        hasTimeOfDay |= time != null && !time.toLocalTime().equals(LocalTime.MIDNIGHT);
+        datesByInstrumentId.put(
+                instrumentId,
+                new RowDate(
+                        timestamp == null
+                                ? field.getDate()
+                                : timestamp.localTime().toLocalDate(),
+                        time,
+                        rows.getLineNumber()));
+    }
+
+    /**
+     * Call it after the last row. Returns the version's time, or null for the time of its load.
+     *
+     * @param needsDate says whether marks without any date could replace later ones
+     */
+    @Nullable
+    OffsetDateTime resolveTime(BooleanSupplier needsDate) {
+        if (!isTimeStated && datesByInstrumentId.isEmpty() && needsDate.getAsBoolean()) {
+            throw new UsageException(getFileName() + " has no date, so its marks could replace later ones; pass --as-of"
+                    + " with the time at which they were observed, or --as-of now, or --column date=HEADER");
         }
+        if (!isTimeStated) {
+            asOf = datesByInstrumentId.values().stream()
+                    .map(this::estimateTime)
+                    .max(OffsetDateTime.timeLineOrder())
+                    .filter(latest -> !latest.equals(now))
+                    .orElse(null);
+        }
+        if (asOf != null && asOf.isAfter(now.plusDays(MAX_DAYS_AHEAD))) {
+            throw new UsageException(
+                    "the time of the marks, " + asOf + ", is more than " + MAX_DAYS_AHEAD + " days in the future");
+        }
+        return asOf;
     }
 
     /** Returns, by instrument ID, the dates of the rows that do not have the version's date. */
     Map<Integer, LocalDate> getOtherDates() {
-        return otherDatesByInstrumentId.entrySet().stream()
-                .filter(entry -> !resolveDate(entry.getValue()).equals(versionDate))
+        return datesByInstrumentId.entrySet().stream()
+                .filter(entry -> !resolveDate(entry.getValue()).equals(getVersionDate()))
                 .collect(Collectors.toMap(Map.Entry::getKey, entry -> resolveDate(entry.getValue())));
     }
 
-    /** Call it after the last row. {@code splits} supplies the booked splits. */
+    /** Refuses a mark whose units are in doubt. Call it after {@link #resolveTime}. */
     void checkMarks(List<Mark> marks, Supplier<List<BookedAction<Split>>> splits) {
+        LocalDate versionDate = getVersionDate();
         LocalDate localDate = asOf == null ? now.toLocalDate() : versionDate;
-        if (asOf == null && latestDateError != null && !localDate.equals(latestDate)) {
-            throw latestDateError;
-        }
-        if (localDate.equals(versionDate) && otherDatesByInstrumentId.isEmpty()) {
+        if (localDate.equals(versionDate) && getOtherDates().isEmpty()) {
             return;
         }
         for (BookedAction<Split> booked : splits.get()) {
             int instrumentId = booked.action().instrumentId();
             LocalDate exDate = booked.action().id().tradeDate();
             String subject = "instrument " + instrumentId + " has a split on " + exDate;
-            RowDate row = otherDatesByInstrumentId.get(instrumentId);
+            RowDate row = datesByInstrumentId.get(instrumentId);
             if (row != null && resolveDate(row).isBefore(exDate) != versionDate.isBefore(exDate)) {
                 throw new UsageException(
-                        row.location() + ": " + subject + ", and the row has the date " + resolveDate(row)
-                                + " but the version " + versionDate
+                        getFileName() + ", line " + row.lineNumber() + ": " + subject + ", and the row has the date "
+                                + resolveDate(row) + " but the version " + versionDate
                                 + "; load that row in a base version with its own --as-of, or pass --ignore-column for the dates if it has the version's units");
             }
             if (localDate.isBefore(exDate) != versionDate.isBefore(exDate)
@@ -139,92 +160,41 @@ final class MarksDateCheck {
         }
     }
 
-    /**
-     * Refuses undated marks whose version or file is named after an ended trade date, if they would replace marks that were
-     * loaded after that date's close. {@code summaryReader} is called only for such a name.
-     */
-    void checkNames(String versionName, Path file, Supplier<LedgerSummary> summaryReader) {
-        Set<String> namedDates = DATE_IN_NAME
-                .matcher(versionName + " " + file.getFileName())
-                .results()
-                .map(date -> date.group(1) + "-" + date.group(2) + "-" + date.group(3))
-                .collect(Collectors.toSet());
-        if (asOf != null
-                || namedDates.isEmpty()
-                || namedDates.contains(now.toLocalDate().toString())) {
-            return;
-        }
-        LedgerSummary summary = summaryReader.get();
-        List<String> versions = summary.marksVersions();
-        if (versions.isEmpty() || versions.contains(versionName)) {
-            return;
-        }
-        String liveVersion = versions.get(versions.size() - 1);
-        for (CutInfo cut : summary.endOfDayCuts()) {
-            LocalDate date = Objects.requireNonNull(cut.endOfDay()).tradeDate();
-            if (namedDates.contains(date.toString())
-                    && !List.of(liveVersion, versionName).contains(cut.marksVersion())) {
-                throw new UsageException("marks version '" + versionName + "' or its file " + file
-                        + " is named after the ended trade date " + date
-                        + ", and would replace the later live version '" + liveVersion
-                        + "'; pass --as-of with the time at which the marks were observed");
-            }
-        }
+    /** Returns the date that the cluster gives all marks of the version. */
+    private LocalDate getVersionDate() {
+        return (asOf != null ? asOf : now.withOffsetSameInstant(ZoneOffset.UTC)).toLocalDate();
     }
 
-    /**
-     * A time in UTC takes the market's offset from {@code asOf}. Midnight may instead be the date of a daily bar, unless it equals
-     * {@code asOf}.
-     */
-    private void recordDate(int instrumentId, LocalDate writtenDate, @Nullable Instant utcTime) {
-        LocalDate date = writtenDate;
-        LocalDate marketDate = writtenDate;
-        if (asOf != null && utcTime != null) {
-            marketDate = LocalDate.ofInstant(utcTime, asOf.getOffset());
-            hasUtcTimeOfDay |= !utcTime.truncatedTo(ChronoUnit.DAYS).equals(utcTime);
-            if (utcTime.equals(asOf.toInstant())) {
-                date = marketDate;
-            }
+    /** Without a time of day, returns the time of the row's date that is closest to {@link #now}. */
+    private OffsetDateTime estimateTime(RowDate row) {
+        ZoneId zone = Objects.requireNonNull(input).getDateZone();
+        if (row.time() != null && hasTimeOfDay) {
+            return zone == null
+                    ? row.time()
+                    : row.time().atZoneSameInstant(zone).toOffsetDateTime();
         }
-        if (!date.equals(versionDate) || !marketDate.equals(versionDate)) {
-            otherDatesByInstrumentId.put(instrumentId, new RowDate(date, marketDate, describeLocation.get()));
+        ZonedDateTime start = row.writtenDate().atStartOfDay(zone == null ? now.getOffset() : zone);
+        OffsetDateTime end = start.plusDays(1).minusSeconds(1).toOffsetDateTime();
+        if (now.isAfter(end)) {
+            return end;
         }
+        return now.isBefore(start.toOffsetDateTime()) ? start.toOffsetDateTime() : now;
     }
 
+    /** A time in UTC takes the market's offset. If every time is midnight, as in daily bars, they are dates, unless equal to the version's. */
     private LocalDate resolveDate(RowDate row) {
-        return hasUtcTimeOfDay ? row.marketDate() : row.date();
+        OffsetDateTime time = row.time();
+        if (time == null || !(hasTimeOfDay || (asOf != null && time.isEqual(asOf)))) {
+            return row.writtenDate();
+        }
+        ZoneId zone = Objects.requireNonNull(input).getDateZone();
+        if (zone == null && asOf != null && time.getOffset().equals(ZoneOffset.UTC)) {
+            zone = asOf.getOffset();
+        }
+        return zone == null ? row.writtenDate() : LocalDate.ofInstant(time.toInstant(), zone);
     }
 
-    private static @Nullable Instant findUtcTime(CsvField field, LocalDate date) {
-        try {
-            Matcher matcher = UTC_TIME.matcher(field.getText());
-            return matcher.matches()
-                    ? date.atTime(LocalTime.parse(matcher.group("time"))).toInstant(ZoneOffset.UTC)
-                    : null;
-        } catch (DateTimeParseException e) {
-            return null;
-        }
-    }
-
-    /** Returns the date on this machine of a time that has an offset. */
-    private Optional<LocalDate> findLocalDate(CsvField field) {
-        try {
-            return field.getText().contains(":")
-                    ? Optional.of(field.getInstant().atOffset(now.getOffset()).toLocalDate())
-                    : Optional.empty();
-        } catch (CsvException e) {
-            return Optional.empty();
-        }
-    }
-
-    /** Returns the date as it is written. */
-    private static @Nullable LocalDate findDate(CsvField field) {
-        try {
-            return field.findTimestamp()
-                    .map(time -> time.localTime().toLocalDate())
-                    .orElseGet(field::getDate);
-        } catch (CsvException e) {
-            return null;
-        }
+    private String getFileName() {
+        return Objects.requireNonNull(input).getFileName();
     }
 }

@@ -79,6 +79,8 @@ final class ReportJson {
                 .put("cluster_id", header.clusterId())
                 .put("cut_time", EpochMicros.toInstant(header.timestampMicros()))
                 .put("marks_version", header.marksVersion().isEmpty() ? null : header.marksVersion())
+                .put("marks_date", report.splits().marksDate())
+                .put("marks_stale", report.areMarksStale())
                 .put("currency", report.currency());
         report.marketDataChecksums().forEach((role, checksum) -> json.put(role + "_checksum", checksum));
         return json.put("model", MODEL_NOTE)

@@ -11,6 +11,7 @@ import java.io.PrintWriter;
 import java.math.BigDecimal;
 import java.text.DecimalFormat;
 import java.text.DecimalFormatSymbols;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -65,9 +66,17 @@ final class ReportText {
         TextPrinter.printObject(out, new JsonObject().put("inputs", ReportJson.describeInputs(report, baseline)));
     }
 
-    static String describeStaleHistory(RiskReport report) {
-        return "the price history is stale: it ends on " + report.getLastScenarioDate() + ", "
-                + report.getHistoryAgeDays() + " days before the cut";
+    static List<String> describeStaleInputs(RiskReport report) {
+        List<String> warnings = new ArrayList<>();
+        if (report.isHistoryStale()) {
+            warnings.add("the price history is stale: it ends on " + report.getLastScenarioDate() + ", "
+                    + report.getHistoryAgeDays() + " days before the cut");
+        }
+        if (report.areMarksStale()) {
+            warnings.add("the marks are stale: version '" + report.cutHeader().marksVersion() + "' is of "
+                    + report.splits().marksDate());
+        }
+        return warnings;
     }
 
     static String formatAmount(Number amount) {

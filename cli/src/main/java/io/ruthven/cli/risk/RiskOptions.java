@@ -7,8 +7,11 @@ import io.ruthven.risk.report.RiskSettings;
 import io.ruthven.risk.scenario.MarketDataFiles;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -73,13 +76,25 @@ final class RiskOptions {
             description = "Largest contributors to list (default: ${DEFAULT-VALUE}).")
     private int contributorCount = RiskSettings.DEFAULT.contributorCount();
 
+    @Option(
+            names = "--adjusted-through",
+            paramLabel = "none|last-row|DATE",
+            description =
+                    "The last ex-date for which --prices is adjusted. Needed if a split affects a held instrument's scenarios.")
+    private @Nullable String adjustedThrough;
+
     @Mixin
     private CsvFormatOptions formatOptions;
 
     MarketDataFiles toMarketDataFiles() {
         try {
             return new MarketDataFiles(
-                    pricesFile, modelFile, scenarioProfitsFile, window, formatOptions.toCsvOptions());
+                    pricesFile,
+                    modelFile,
+                    scenarioProfitsFile,
+                    window,
+                    formatOptions.toCsvOptions(),
+                    parseAdjustedThrough());
         } catch (IllegalArgumentException e) {
             throw new UsageException(e);
         }
@@ -97,6 +112,22 @@ final class RiskOptions {
                     contributorCount);
         } catch (IllegalArgumentException e) {
             throw new UsageException(e);
+        }
+    }
+
+    private @Nullable LocalDate parseAdjustedThrough() {
+        if (adjustedThrough == null) {
+            return null;
+        }
+        try {
+            return switch (adjustedThrough.toLowerCase(Locale.ROOT)) {
+                case "none" -> MarketDataFiles.UNADJUSTED;
+                case "last-row" -> MarketDataFiles.LAST_ROW;
+                default -> LocalDate.parse(adjustedThrough);
+            };
+        } catch (DateTimeParseException e) {
+            throw new UsageException(
+                    "--adjusted-through '" + adjustedThrough + "' is invalid; expected none, last-row or YYYY-MM-DD");
         }
     }
 }

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Locale;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,7 @@ public record RiskRun(
         OK,
         /** The figures are right, but the run took longer than the interval. */
         LATE,
-        /** The price history ends more than 5 days before both the cut and its latest trade date. */
+        /** The price history ends more than 5 days before both the cut and its latest trade date, or the marks are as old. */
         STALE,
         /** Some accounts, their desks and the firm have no figures. */
         INCOMPLETE,
@@ -42,7 +43,7 @@ public record RiskRun(
             if (!report.isComplete()) {
                 return INCOMPLETE;
             }
-            return report.isHistoryBehindBookings() ? STALE : OK;
+            return report.isHistoryBehindBookings() || report.areMarksStale() ? STALE : OK;
         }
     }
 
@@ -60,6 +61,7 @@ public record RiskRun(
         return json.put("position", report.cutHeader().position())
                 .put("currency", report.currency())
                 .put("price_history_stale", report.isHistoryStale())
+                .put("marks_stale", report.areMarksStale())
                 .put(
                         "firm",
                         new JsonObject()
@@ -82,6 +84,8 @@ public record RiskRun(
                 + (profitSinceEndOfDay == null ? "" : ", profit since eod " + formatAmount(profitSinceEndOfDay))
                 + ", profit " + formatAmount(firm.amounts().profit()) + ", VaR " + formatAmount(firm.valueAtRisk())
                 + change + ", ES " + formatAmount(firm.expectedShortfall()) + " " + report.currency()
-                + (report.isHistoryStale() ? "; " + ReportText.describeStaleHistory(report) : "");
+                + ReportText.describeStaleInputs(report).stream()
+                        .map(warning -> "; " + warning)
+                        .collect(Collectors.joining());
     }
 }

@@ -142,8 +142,7 @@ public final class RiskWatcher {
 
     private RiskRun saveCutAndReport(Cut cut, Instant startTime, long startNs) throws IOException {
         CompletableFuture<SplitHistory> splits = CompletableFuture.supplyAsync(
-                () -> SplitSidecar.fetchSplits(client, Awaiter.BLOCKING, cut).withBookedAfterCut(List.of()),
-                IO_EXECUTOR);
+                () -> SplitSidecar.fetchSplits(client, Awaiter.BLOCKING, cut).withLaterSplitsListed(), IO_EXECUTOR);
         CompletableFuture<?> cutSaved = splits.thenAcceptAsync(history -> saveCut(cut, history), IO_EXECUTOR);
         try {
             return writeReport(cut, computeReport(cut, splits), cutSaved, startTime, startNs);

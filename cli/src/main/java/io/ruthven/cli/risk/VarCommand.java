@@ -25,11 +25,11 @@ import io.ruthven.risk.scenario.MarketData;
 import io.ruthven.risk.scenario.MarketDataFiles;
 import io.ruthven.risk.scenario.MissingDataException;
 import io.ruthven.risk.scenario.SplitHistory;
+import io.ruthven.risk.scenario.SplitMerger;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
@@ -65,7 +65,7 @@ final class VarCommand extends BaseCommand {
             names = "--splits",
             paramLabel = "FILE",
             description =
-                    "All splits of the cut and of the prices, with the columns of 'load splits' and cut_status, which is 'later' for those after the cut (default: those saved beside the cut, else the cluster's).")
+                    "All splits of the cut and of the prices, with the columns of 'load splits' and cut_status, which is 'applied' for those that the cut has and 'later' for the others (default: those saved beside the cut, else the cluster's).")
     private @Nullable Path splitsFile;
 
     @Option(
@@ -87,12 +87,12 @@ final class VarCommand extends BaseCommand {
         RiskSettings settings = riskOptions.toSettings();
         MarketDataFiles marketDataFiles = riskOptions.toMarketDataFiles();
         Cut cut = CutFile.readCut(cutFile);
-        SplitHistory splits = addLaterSplits(
-                splitsFile == null
-                        ? findSplits(cut)
-                        : SplitHistory.readFile(splitsFile, marketDataFiles.options(), cut)
-                                .withLaterPricesCovered(),
-                cut);
+        SplitMerger merger = new SplitMerger(findSplits(cut));
+        addLaterBookings(merger, cut);
+        if (splitsFile != null) {
+            merger.addFile(SplitHistory.readFile(splitsFile, marketDataFiles.options(), cut));
+        }
+        SplitHistory splits = merger.toHistory();
         MarketData marketData = new MarketData(marketDataFiles, CutDates.of(cut).findLastPriceDate());
         RiskReport report = computeReport(cut, splits, marketData, settings);
         EndOfDayBaseline baseline = readBaseline(cut, report);
@@ -104,9 +104,7 @@ final class VarCommand extends BaseCommand {
             json.writeFile(outputFile);
         }
         printResult(json, out -> ReportText.printReport(out, report, baseline));
-        if (report.isHistoryStale()) {
-            printMessage("ruthven: " + ReportText.describeStaleHistory(report));
-        }
+        ReportText.describeStaleInputs(report).forEach(warning -> printMessage("ruthven: " + warning));
         if (!report.isComplete()) {
             printMessage("ruthven: the report is incomplete: " + MissingInput.summarizeInputs(report.missingInputs()));
         }
@@ -157,9 +155,9 @@ final class VarCommand extends BaseCommand {
         return SplitHistory.UNKNOWN;
     }
 
-    private SplitHistory addLaterSplits(SplitHistory splits, Cut cut) throws IOException {
+    private void addLaterBookings(SplitMerger merger, Cut cut) {
         if (!clientOptions.hasConfigFile()) {
-            return splits;
+            return;
         }
         try {
             ClusterConfig config = clientOptions.loadConfig();
@@ -167,17 +165,18 @@ final class VarCommand extends BaseCommand {
                     config, clientOptions.createSettings(config).withTimeout(LATER_SPLITS_TIMEOUT))) {
                 OptionalLong commonPosition = findCommonPosition(cut, client);
                 if (commonPosition.isPresent()) {
-                    List<SplitHistory.Entry> laterSplits =
-                            SplitSidecar.fetchLaterSplits(client, commonPosition.getAsLong());
-                    return (splitsFile == null ? splits : splits.withBookings(findSplits(cut), laterSplits))
-                            .withBookedAfterCut(laterSplits);
+                    SplitSidecar.fetchLaterSplits(client, commonPosition.getAsLong(), merger);
+                    if (merger.lacksMarksDate() && commonPosition.getAsLong() == cut.getPosition()) {
+                        merger.setMarksDate(
+                                SplitSidecar.fetchMarksDate(client, cut).join());
+                    }
+                    return;
                 }
                 printMessage(LATER_SPLITS_WARNING + cutFile + " is not a cut of the configured cluster");
             }
         } catch (RuntimeException e) {
             printMessage(LATER_SPLITS_WARNING + ErrorReporter.describeFailure(e));
         }
-        return splits;
     }
 
     private static boolean isCutOfCluster(Cut cut, RuthvenClient client) {

@@ -36,7 +36,8 @@ class MarksAndHistoryCommandTest {
     @Test
     void changesInheritTheirBaseAndACorrectedCloseIsNotLive() throws IOException {
         cluster.runJson("load", "marks", writeMarks("1,10\n2,20"), "--marks-version", "open");
-        cluster.runJson("load", "marks", writeMarks("2,21"), "--marks-version", "tick", "--base", "open");
+        cluster.runJson(
+                "load", "marks", writeMarks("2,21"), "--marks-version", "tick", "--base", "open", "--as-of=now");
         assertThat(cluster.runJson(
                                 "load",
                                 "marks",

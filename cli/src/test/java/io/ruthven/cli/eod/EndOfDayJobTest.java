@@ -264,7 +264,7 @@ class EndOfDayJobTest {
                 new Split(FillId.ofBackOffice(getDate(2), "split"), 1, 4, 1, "ratio"),
                 createFill(2, "b", 8),
                 createFill(1, "late", 1));
-        cluster.loadCsv("marks", "instrument_id,mark\n1,5\n", "--marks-version", "next-day")
+        cluster.loadCsv("marks", "instrument_id,mark\n1,5\n", "--marks-version", "next-day", "--as-of=now")
                 .assertExitStatus(0);
 
         runJob(1, "out", Option.RESTATE);

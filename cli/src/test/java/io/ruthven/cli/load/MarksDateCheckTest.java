@@ -1,5 +1,6 @@
 package io.ruthven.cli.load;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +21,8 @@ import java.time.OffsetDateTime;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MarksDateCheckTest {
     private static final Split SPLIT =
@@ -44,9 +47,24 @@ class MarksDateCheckTest {
                 .doesNotThrowAnyException();
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "2026-02-27, 2026-02-27T23:59:59-05:00",
+        "2026-02-27 00:00:00+00:00, 2026-02-27T23:59:59-05:00",
+        "2026-02-27 16:00, 2026-02-27T23:59:59-05:00",
+        "2026-02-27T16:00:00+01:00, 2026-02-27T16:00+01:00",
+        "2026-03-03, 2026-03-03T00:00-05:00",
+        "2026-03-02,"
+    })
+    void takesTheVersionsTimeFromItsLatestRow(String date, OffsetDateTime expected) throws IOException {
+        assertThat(checkFile("date,instrument_id,mark\n" + date + ",2,5\n", "2026-03-02T16:00-05:00"))
+                .isEqualTo(expected);
+    }
+
     @Test
     void refusesARowFromTheOtherSideOfItsInstrumentsExDate() {
-        for (String rows : List.of("2026-03-02,1,5\n2026-03-03,2,5\n", "2026-03-02T23:59:00-05:00,1,5\n")) {
+        for (String rows : List.of(
+                "2026-03-02,1,5\n2026-03-03,2,5\n", "2026-03-02T23:59:00-05:00,1,5\n2026-03-03T02:00:00-05:00,2,5\n")) {
             assertThatThrownBy(() -> checkFile("date,instrument_id,mark\n" + rows, "2026-03-03T08:00Z"))
                     .hasMessageContaining("line 2")
                     .hasMessageContaining("--as-of");
@@ -56,7 +74,7 @@ class MarksDateCheckTest {
                 .doesNotThrowAnyException();
     }
 
-    private void checkFile(String contents, String now) throws IOException {
+    private OffsetDateTime checkFile(String contents, String now) throws IOException {
         MarksDateCheck check = new MarksDateCheck(null, OffsetDateTime.parse(now));
         ReferenceIndex instruments = ReferenceIndex.ofInstruments(
                 () -> List.of(new Instrument(1, "A", BigDecimal.ONE), new Instrument(2, "B", BigDecimal.ONE)));
@@ -67,6 +85,8 @@ class MarksDateCheckTest {
                 RetiredInstruments.NONE,
                 false,
                 check);
+        OffsetDateTime asOf = check.resolveTime(() -> false);
         check.checkMarks(marks, () -> List.of(new BookedAction<>(1, 1, SPLIT)));
+        return asOf;
     }
 }

@@ -171,7 +171,10 @@ class RiskCommandTest {
     void cutWithoutItsSplitsFileUsesTheClusterOrHasNoFigure() throws IOException {
         try (ClusterFixture cluster =
                 ClusterFixture.start(directory, LocalClusterSettings.DEFAULT.withReplicaCount(1))) {
-            Object[] arguments = prepareReportAfterSplit(cluster, CLOSE_TIME_OPTION);
+            Object[] arguments = Stream.concat(
+                            Stream.of(prepareReportAfterSplit(cluster, CLOSE_TIME_OPTION)),
+                            Stream.of("--adjusted-through=none"))
+                    .toArray();
             Files.delete(SplitHistory.getSidecarFile(directory.resolve("book.cut")));
 
             JsonNode online = cluster.runCommand(arguments).assertExitStatus(0).getJson();

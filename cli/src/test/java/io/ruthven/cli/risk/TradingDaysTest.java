@@ -35,6 +35,8 @@ class TradingDaysTest {
     /** Every sequence of the splits leaves a whole quantity. */
     private static final int LOT_SIZE = 256;
 
+    private String adjustmentOption;
+
     @TempDir
     Path directory;
 
@@ -107,6 +109,7 @@ class TradingDaysTest {
                 "risk",
                 "var",
                 "--prices=" + directory.resolve("prices.csv"),
+                adjustmentOption,
                 "--window=" + NaiveBook.WINDOW,
                 "--confidence=0.8",
                 "--cut=" + directory.resolve("reports/cut-" + report.get("position") + ".cut"),
@@ -134,6 +137,7 @@ class TradingDaysTest {
     /** Each history is, at random, as traded or adjusted for all splits. */
     private JsonNode runWatch(int today) throws IOException {
         boolean adjusted = random.nextBoolean();
+        adjustmentOption = "--adjusted-through=" + (adjusted ? "last-row" : "none");
         StringBuilder csv = new StringBuilder("date,EURUSD,USDJPY,S0,S1,S2,S3");
         for (int day = 0; day <= today; day++) {
             csv.append("\n" + toDate(day) + "," + model.getRate(day, "EUR") + ","
@@ -148,6 +152,7 @@ class TradingDaysTest {
                 "risk",
                 "watch",
                 "--prices=" + Files.writeString(directory.resolve("prices.csv"), csv + "\n"),
+                adjustmentOption,
                 "--window=" + NaiveBook.WINDOW,
                 "--confidence=0.8",
                 "--count=1",

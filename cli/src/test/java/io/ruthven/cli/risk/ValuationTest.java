@@ -1,7 +1,6 @@
 package io.ruthven.cli.risk;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import io.ruthven.cli.local.LocalClusterSettings;
@@ -27,7 +26,6 @@ import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,19 +83,6 @@ class ValuationTest {
     }
 
     @Test
-    void undatedMarksThatAreNamedAfterAnEndedDateReplaceNoLaterMarks() {
-        endFirstDate();
-        loadCsv("marks", "instrument_id,mark\n1,102\n", "--marks-version=close-2026-03-02-b");
-        loadCsv("marks", "instrument_id,mark\n1,90\n", "--marks-version=intraday");
-
-        assertThat(cluster.loadCsv("marks", "instrument_id,mark\n1,101\n", "--marks-version=close_20260302_c")
-                        .assertExitStatus(2)
-                        .err())
-                .contains("--as-of");
-        assertThat(getFirmFigure("profit")).isEqualTo("-1000");
-    }
-
-    @Test
     void lateOpeningOfADateWithoutFillsIsNoProfit() throws IOException {
         loadCsv("marks", "instrument_id,mark\n1,100\n", "--marks-version=close");
         runEndOfDay("2026-03-03", "--confirm").assertExitStatus(0);
@@ -152,16 +137,28 @@ class ValuationTest {
     }
 
     @Test
-    @Tag("known-issue")
-    void oldCloseWithoutAnyDateReplacesNoLaterMarks() {
+    void oldCloseReplacesNoLaterMarks() {
         endFirstDate();
-        loadCsv("marks", "instrument_id,mark\n1,90\n", "--marks-version=intraday");
-        cluster.loadCsv("marks", "instrument_id,mark\n1,101\n", "--marks-version=corrected");
+        loadCsv("marks", "instrument_id,mark\n1,90\n", "--marks-version=intraday", "--as-of=now");
 
-        String profit = getFirmFigure("profit");
-        assertThatThrownBy(() -> assertThat(profit).isEqualTo("-1000"))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("\"100\"");
+        assertThat(cluster.loadCsv("marks", "instrument_id,mark\n1,101\n", "--marks-version=corrected")
+                        .assertExitStatus(2)
+                        .err())
+                .contains("--as-of");
+        loadCsv("marks", "instrument_id,mark,date\n1,101,2026-03-02\n", "--marks-version=corrected");
+        loadCsv("marks", "instrument_id,mark\n1,90\n", "--marks-version=intraday");
+        assertThat(getFirmFigure("profit")).isEqualTo("-1000");
+    }
+
+    @Test
+    void oldMarksChangeTheStatusAlsoWithoutTheCluster() throws IOException {
+        loadCsv("marks", "instrument_id,mark\n1,100\n", "--marks-version=old", "--as-of=2026-02-20T21:00:00Z");
+        assertThat(getFirmFigure("profit")).isEqualTo("0");
+        assertThat(runReport().toString()).contains("\"status\":\"stale\"", "\"marks_date\":\"2026-02-20\"");
+
+        stopCluster();
+        startCluster();
+        assertThat(runReport().get("status").asString()).isEqualTo("stale");
     }
 
     @Test
@@ -263,8 +260,13 @@ class ValuationTest {
 
         loadStockDividend(1);
 
-        assertThat(runReport(model, earlierSplits).toString()).contains("\"incomplete\"", "cut_status");
-        assertThat(runReport(model, allSplits).at("/firm/var").doubleValue()).isCloseTo(1100, within(1e-9));
+        assertThat(runReport(model, earlierSplits).toString()).contains("\"incomplete\"", "--adjusted-through");
+        for (String splits : List.of(earlierSplits, allSplits)) {
+            assertThat(runReport(model, splits, "--adjusted-through=2026-03-03")
+                            .at("/firm/var")
+                            .doubleValue())
+                    .isCloseTo(1100, within(1e-9));
+        }
     }
 
     @ParameterizedTest
@@ -281,7 +283,7 @@ class ValuationTest {
 
         loadStockDividend(1);
 
-        assertThat(runReport(model).toString()).contains("\"incomplete\"", "cut_status");
+        assertThat(runReport(model).toString()).contains("\"incomplete\"", "11-for-10 split");
     }
 
     @Test
@@ -309,12 +311,33 @@ class ValuationTest {
         assertThat(runReport(model, currentSplits).at("/firm/var").doubleValue())
                 .isEqualTo(100);
 
-        for (String rows : List.of("", "2026-03-03,1,2,1", "2026-03-02,1,2,1")) {
-            String splits = "--splits=" + cluster.writeCsv("splits", SPLITS_HEADER + "\n" + rows + "\n");
+        for (String rows : List.of("", "2026-03-03,1,2,1,", "2026-03-02,1,2,1,applied")) {
+            String splits = "--splits=" + cluster.writeCsv("splits", SPLITS_HEADER + ",cut_status\n" + rows + "\n");
             assertThat(Double.parseDouble(getFirmFigure("var", model, splits)))
                     .as(rows)
                     .isEqualTo(100);
         }
+        String otherDate = "--splits=" + cluster.writeCsv("splits", SPLITS_HEADER + "\n2026-03-02,1,2,1\n");
+        assertThat(runReport(model, otherDate).toString())
+                .as("a correction or a second split")
+                .contains("\"incomplete\"", "cut_status");
+    }
+
+    @Test
+    void splitThatIsBookedAgainAfterTheCutCountsOnce() {
+        loadCsv("marks", "instrument_id,mark\n1,100\n", "--marks-version=close", "--as-of=2026-02-27T21:00:00Z");
+        loadSplit("2026-03-04", 2);
+        cluster.runJson("cut", "create", "--output", directory.resolve("book.cut"));
+        loadCsv("reversals", "trade_date,booking_id,original_booking_id,reason\n2026-03-04,R1,S2,date\n");
+        loadSplit("2026-03-03", 2);
+        String model = "--model=" + cluster.writeCsv("model", "symbol,price_change\nACME,absolute\n");
+        String adjusted = "--adjusted-through=2026-03-04";
+
+        assertThat(runReport(model, adjusted).toString()).contains("\"incomplete\"", "cut_status");
+        String splits =
+                "--splits=" + cluster.writeCsv("splits", SPLITS_HEADER + ",cut_status\n2026-03-03,1,2,1,applied\n");
+        assertThat(runReport(model, adjusted, splits).at("/firm/var").doubleValue())
+                .isEqualTo(200);
     }
 
     @Test
@@ -335,16 +358,10 @@ class ValuationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = "03/02/2026")
-    @Tag("known-issue")
-    void oldMarkWithAnUnreadableDateDoesNotValueTheNewUnits(String time) {
+    @ValueSource(strings = {"03/02/2026", "1772485200", "2026-03-02  16:00", "2026-03-02 at 16:00"})
+    void oldMarkDoesNotValueTheNewUnitsHoweverItsDateIsWritten(String time) {
         loadSplit("2026-03-03", 2);
-        loadMorningMark(time);
-
-        String profit = getFirmFigure("profit");
-        assertThatThrownBy(() -> assertThat(profit).isIn("0", "null"))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("10000");
+        assertThat(loadMorningMark(time).assertExitStatus(2).err()).contains("line 2");
     }
 
     @Test
@@ -354,7 +371,7 @@ class ValuationTest {
         loadCsv("expiries", "trade_date,booking_id,instrument_id,settlement_price,reason\n2026-03-04,E,1,100,merger\n");
         runEndOfDay("2026-03-05", "--confirm").assertExitStatus(0);
 
-        assertThat(runReport(model).toString()).contains("\"incomplete\"", "cut_status");
+        assertThat(runReport(model).toString()).contains("\"incomplete\"", "11-for-10 split");
     }
 
     @Test
@@ -444,12 +461,11 @@ class ValuationTest {
     }
 
     @Test
-    void marksOfAnEarlierDateNeedTheirTime() {
+    void marksOfAnEarlierDateHaveThatDate() {
+        loadSplit("2026-03-03", 2);
         for (String date : List.of("2026-03-02", "2026-03-02T21:00:00Z", "2026-03-02 16:00", "2-Mar-26")) {
-            assertThat(cluster.loadCsv("marks", "date,instrument_id,mark\n" + date + ",1,101\n", "--marks-version=old")
-                            .assertExitStatus(2)
-                            .err())
-                    .contains("--as-of");
+            loadCsv("marks", "date,instrument_id,mark\n" + date + ",1,100\n", "--marks-version=" + date.length());
+            assertThat(getFirmFigure("profit")).isEqualTo("0");
         }
         assertThat(cluster.loadCsv(
                                 "marks",
@@ -459,11 +475,6 @@ class ValuationTest {
                         .assertExitStatus(2)
                         .err())
                 .contains("in the future");
-        loadCsv(
-                "marks",
-                "date,instrument_id,mark\n2026-03-02,1,101\n",
-                "--marks-version=old",
-                "--as-of=2026-03-02T21:00:00Z");
     }
 
     @ParameterizedTest
@@ -484,7 +495,7 @@ class ValuationTest {
                 "splits",
                 "trade_date,booking_id,instrument_id,numerator,denominator,reason\n2026-03-03,S,1,21,20,dividend\n");
 
-        assertThat(runReport(model).toString()).contains("\"incomplete\"", "--splits");
+        assertThat(runReport(model).toString()).contains("\"incomplete\"", "21-for-20 split");
     }
 
     @Test
@@ -590,7 +601,7 @@ class ValuationTest {
     }
 
     @Test
-    void retiredProxyKeepsItsSplitsWithoutAStatement() throws IOException {
+    void retiredProxyKeepsItsSplits() throws IOException {
         loadCsv("instruments", "instrument_id,symbol,multiplier\n2,NEW,1\n");
         loadSplit("2026-03-03", 2);
         loadCsv(
@@ -600,7 +611,8 @@ class ValuationTest {
         Files.writeString(
                 directory.resolve("prices.csv"), "date,ACME\n2026-02-27,100\n2026-03-02,99\n2026-03-03,49.5\n");
         runEndOfDay("2026-03-05", "--confirm").assertExitStatus(0);
-        String figure = getFirmFigure("var", "--model=" + cluster.writeCsv("model", "symbol,proxy\nNEW,ACME\n"));
+        String figure = getFirmFigure(
+                "var", "--model=" + cluster.writeCsv("model", "symbol,proxy\nNEW,ACME\n"), "--adjusted-through=none");
 
         assertThat(Double.parseDouble(figure)).isCloseTo(100, within(1e-9));
     }

@@ -50,7 +50,9 @@ public sealed interface Query {
         UNLISTED_ACTIONS,
         REMOVED_SPLITS,
         /** The position at which state machine version 1 ended. Requires version 3. */
-        VERSION_2_POSITION;
+        VERSION_2_POSITION,
+        /** A {@code MarksDate} for each marks version in memory. */
+        MARKS_DATES;
 
         private static final int TYPE = 2;
 

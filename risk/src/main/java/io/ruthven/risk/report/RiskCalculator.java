@@ -56,9 +56,6 @@ public final class RiskCalculator {
                 marketData,
                 portfolio.instruments,
                 index -> portfolio.hasOpenPosition[index],
-                instrument -> valuation.hasMark(instrument)
-                        ? valuation.getMark(instrument).doubleValue()
-                        : Double.NaN,
                 splits,
                 retired,
                 CutDates.of(cut));

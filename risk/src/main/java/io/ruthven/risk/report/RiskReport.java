@@ -71,6 +71,19 @@ public record RiskReport(
                                 .anyMatch(source -> source.tradeDate().isAfter(lastFreshDate)));
     }
 
+    /** Returns whether the marks are much older than the cut and also than its bookings or the price history. */
+    public boolean areMarksStale() {
+        LocalDate marksDate = splits.marksDate();
+        if (marksDate == null) {
+            return false;
+        }
+        LocalDate lastFreshDate = marksDate.plusDays(MAX_FRESH_HISTORY_DAYS);
+        return TimeUnit.MICROSECONDS.toDays(cutHeader.timestampMicros()) > lastFreshDate.toEpochDay()
+                && (getLastScenarioDate().isAfter(lastFreshDate)
+                        || sources.stream()
+                                .anyMatch(source -> source.tradeDate().isAfter(lastFreshDate)));
+    }
+
     public List<Account> listAccounts() {
         return accounts.stream().map(AccountRisk::account).toList();
     }

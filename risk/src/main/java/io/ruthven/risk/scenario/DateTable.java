@@ -79,8 +79,8 @@ final class DateTable {
     }
 
     /** Also counts the rows that were not kept. */
-    boolean hasRowAfter(LocalDate date) {
-        return lastFileDate.isAfter(date);
+    LocalDate getLastFileDate() {
+        return lastFileDate;
     }
 
     /** Returns the names of the columns that hold a number, unlike a column of remarks. */
@@ -135,6 +135,19 @@ final class DateTable {
             }
         }
         return values;
+    }
+
+    /** Returns the simple return of each scenario, given its prices from this table. */
+    double[] computeReturns(ScenarioDates dates, double[] starts, double[] ends) {
+        double[] returns = new double[ends.length];
+        for (int s = 0; s < returns.length; s++) {
+            if (starts[s] <= 0 || ends[s] <= 0) {
+                throw createError("the price of " + (starts[s] > 0 ? dates.endDates() : dates.startDates()).get(s)
+                        + " is not positive and needs price_change absolute in --model");
+            }
+            returns[s] = ends[s] / starts[s] - 1;
+        }
+        return returns;
     }
 
     MissingDataException createError(String problem) {

@@ -46,15 +46,22 @@ final class ExchangeRateHistory {
         for (String format : PAIR_FORMATS) {
             OptionalInt column = prices.findColumn(format.formatted(from, to), Set.of());
             if (column.isPresent()) {
-                return new PriceSteps(prices, column.getAsInt(), dates).computeReturns();
+                return readReturns(prices, column.getAsInt(), dates);
             }
             OptionalInt inverse = prices.findColumn(format.formatted(to, from), Set.of());
             if (inverse.isPresent()) {
-                return Arrays.stream(new PriceSteps(prices, inverse.getAsInt(), dates).computeReturns())
+                return Arrays.stream(readReturns(prices, inverse.getAsInt(), dates))
                         .map(change -> -change / (1 + change))
                         .toArray();
             }
         }
         return null;
+    }
+
+    private static double[] readReturns(DateTable prices, int columnIndex, ScenarioDates dates) {
+        return prices.computeReturns(
+                dates,
+                prices.getValues(columnIndex, dates.startDates()),
+                prices.getValues(columnIndex, dates.endDates()));
     }
 }

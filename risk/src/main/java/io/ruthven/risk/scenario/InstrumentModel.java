@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param absolute whether a scenario adds the day's price difference to the mark instead of applying the day's return
  * @param proxy the column that replaces the instrument's own, or an empty string
- * @param splitAdjusted whether the history is in the units after every split; null if the prices must show it
+ * @param splitAdjusted whether the column is adjusted through its last row, or not at all; null if it is like the other columns
  */
 record InstrumentModel(
         boolean absolute, String proxy, @Nullable Boolean splitAdjusted) {

@@ -28,9 +28,11 @@ record ScenarioDates(List<LocalDate> startDates, List<LocalDate> endDates) {
                 .toList();
     }
 
-    /** Returns the date on which the last scenario starts. */
-    LocalDate getPreviousDate() {
-        return startDates.get(startDates.size() - 1);
+    /** Returns whether a scenario starts before {@code exDate} and does not end before it. */
+    boolean crossesDate(LocalDate exDate) {
+        return IntStream.range(0, endDates.size())
+                .anyMatch(s ->
+                        startDates.get(s).isBefore(exDate) && !endDates.get(s).isBefore(exDate));
     }
 
     LocalDate getLastDate() {

@@ -24,31 +24,34 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The splits that were booked at or below a cut's position. Cut format 1 has no section for them, so a file beside the
- * cut holds them, under a title line with the cut's checksum.
+ * What decides the units and the age of a cut's prices: its splits, and the date of its marks. Cut format 1 has no section
+ * for them, so a file beside the cut holds them, under a title line with the cut's checksum.
  *
  * @param isKnown false if the cut came without that file, so that any instrument may have been split
- * @param unlistedIds the instruments that may have a split of state machine version 1 that {@code entries} lacks
+ * @param unlistedIds the instruments whose {@code entries} are in doubt, as after a split of state machine version 1
  * @param retiredSymbols by ID, the instruments of {@code entries} that are retired; a symbol that is not known is empty
- * @param coversLaterPrices whether {@code entries} also has every split between the cut and the last row of the prices
- * @param bookedAfterCut the later splits that {@code entries} lacks, or null if they are unknown. They convert nothing, since a price file may precede them, but put it in doubt
+ * @param hasLaterSplits whether {@code entries} also has every split after the cut
+ * @param marksDate the date of the cut's marks version, or null if it is unknown
  */
 public record SplitHistory(
         boolean isKnown,
         List<Entry> entries,
         Set<Integer> unlistedIds,
         Map<Integer, String> retiredSymbols,
-        boolean coversLaterPrices,
-        @Nullable List<Entry> bookedAfterCut) {
+        boolean hasLaterSplits,
+        @Nullable LocalDate marksDate) {
     public static final SplitHistory UNKNOWN = new SplitHistory(false, List.of());
     public static final SplitHistory EMPTY = new SplitHistory(true, List.of());
 
+    private static final String MARKS_DATE_LABEL = "Marks date:";
+    private static final Pattern MARKS_DATE = Pattern.compile(MARKS_DATE_LABEL + ",(\\d{4}-\\d\\d-\\d\\d)");
+    private static final String APPLIED_STATUS = "applied";
     private static final CsvColumn NUMERATOR = CsvColumn.ofText("numerator");
     private static final CsvColumn DENOMINATOR = CsvColumn.ofText("denominator");
 
@@ -59,7 +62,7 @@ public record SplitHistory(
     /**
      * From {@code exDate} on, {@code denominator} old units are {@code numerator} new ones.
      *
-     * @param isApplied false if the cut holds the positions of an earlier trade date, which are in the old units
+     * @param isApplied false if the cut's quantities are in the old units
      */
     public record Entry(int instrumentId, LocalDate exDate, int numerator, int denominator, boolean isApplied) {
         public Entry(int instrumentId, LocalDate exDate, int numerator, int denominator) {
@@ -70,16 +73,21 @@ public record SplitHistory(
             return (double) numerator / denominator;
         }
 
-        private Optional<Entry> findSameExDate(Map<Integer, List<Entry>> splitsByInstrumentId) {
-            return splitsByInstrumentId.getOrDefault(instrumentId, List.of()).stream()
-                    .filter(split -> split.exDate.equals(exDate))
-                    .findFirst();
+        Entry withApplied(boolean applied) {
+            return new Entry(instrumentId, exDate, numerator, denominator, applied);
         }
 
         String describeSplit() {
             return "the " + numerator + "-for-" + denominator + " split of " + exDate;
         }
     }
+
+    /**
+     * A user's list of splits.
+     *
+     * @param declaredIds the instruments whose rows all state whether the cut has them
+     */
+    public record SplitFile(SplitHistory history, Set<Integer> declaredIds) {}
 
     public SplitHistory(boolean isKnown, List<Entry> entries) {
         this(isKnown, entries, Set.of(), Map.of());
@@ -91,53 +99,12 @@ public record SplitHistory(
     }
 
     /** Returns this history with the statement that it lacks no split after the cut. */
-    public SplitHistory withLaterPricesCovered() {
-        return new SplitHistory(isKnown, entries, unlistedIds, retiredSymbols, true, bookedAfterCut);
+    public SplitHistory withLaterSplitsListed() {
+        return new SplitHistory(isKnown, entries, unlistedIds, retiredSymbols, true, marksDate);
     }
 
-    /** Leaves out those of {@code splits} whose instrument, ex-date and ratio are in {@link #entries}. */
-    public SplitHistory withBookedAfterCut(@Nullable List<Entry> splits) {
-        Map<Integer, List<Entry>> listed = groupByInstrumentId();
-        List<Entry> unlisted = splits == null
-                ? null
-                : splits.stream()
-                        .filter(split -> listed.getOrDefault(split.instrumentId, List.of()).stream()
-                                .noneMatch(entry ->
-                                        entry.exDate.equals(split.exDate) && entry.getRatio() == split.getRatio()))
-                        .toList();
-        return new SplitHistory(isKnown, entries, unlistedIds, retiredSymbols, coversLaterPrices, unlisted);
-    }
-
-    /**
-     * Completes a user's list from the bookings, which decide the units of the cut. An instrument that has as many entries as in
-     * {@code cutSplits} gets no more, since they may correct an ex-date.
-     */
-    public SplitHistory withBookings(SplitHistory cutSplits, List<Entry> laterSplits) {
-        if (!cutSplits.isKnown) {
-            return this;
-        }
-        Map<Integer, List<Entry>> booked = cutSplits.groupByInstrumentId();
-        Map<Integer, List<Entry>> later = new SplitHistory(true, laterSplits).groupByInstrumentId();
-        List<Entry> completed = new ArrayList<>();
-        for (Entry entry : entries) {
-            boolean isInCut = entry.findSameExDate(booked)
-                    .map(Entry::isApplied)
-                    .orElseGet(() -> entry.findSameExDate(later).isEmpty());
-            completed.add(new Entry(
-                    entry.instrumentId, entry.exDate, entry.numerator, entry.denominator, entry.isApplied && isInCut));
-        }
-        Map<Integer, List<Entry>> listed = new SplitHistory(
-                        true, completed.stream().filter(Entry::isApplied).toList())
-                .groupByInstrumentId();
-        Map<Integer, List<Entry>> allListed = groupByInstrumentId();
-        cutSplits.entries.stream()
-                .filter(split -> !cutSplits.retiredSymbols.containsKey(split.instrumentId)
-                        && split.findSameExDate(allListed).isEmpty()
-                        && listed.getOrDefault(split.instrumentId, List.of()).size()
-                                < booked.getOrDefault(split.instrumentId, List.of())
-                                        .size())
-                .forEach(completed::add);
-        return new SplitHistory(isKnown, completed, unlistedIds, retiredSymbols, coversLaterPrices, bookedAfterCut);
+    public SplitHistory withMarksDate(@Nullable LocalDate date) {
+        return new SplitHistory(isKnown, entries, unlistedIds, retiredSymbols, hasLaterSplits, date);
     }
 
     /** Returns this history for the positions of {@code tradeDate}, which no later split has changed. */
@@ -145,17 +112,12 @@ public record SplitHistory(
         return new SplitHistory(
                 isKnown,
                 entries.stream()
-                        .map(entry -> new Entry(
-                                entry.instrumentId,
-                                entry.exDate,
-                                entry.numerator,
-                                entry.denominator,
-                                !entry.exDate.isAfter(tradeDate)))
+                        .map(entry -> entry.withApplied(!entry.exDate.isAfter(tradeDate)))
                         .toList(),
                 unlistedIds,
                 retiredSymbols,
-                coversLaterPrices,
-                bookedAfterCut);
+                hasLaterSplits,
+                marksDate);
     }
 
     /** Returns this history for {@code cut}. A cut with a split has a booking of its ex-date or later, or no open date. */
@@ -190,17 +152,25 @@ public record SplitHistory(
     /** Returns {@link #UNKNOWN} if the file beside {@code cutFile} is missing or belongs to another cut. */
     public static SplitHistory readSidecar(Path cutFile, Cut cut) throws IOException {
         Path file = getSidecarFile(cutFile);
-        return Files.isRegularFile(file)
-                        && Files.readString(file, StandardCharsets.ISO_8859_1).contains(cut.getChecksum())
-                ? readFile(file, CsvOptions.DEFAULT, cut).withBookedAfterCut(null)
-                : UNKNOWN;
+        String text = Files.isRegularFile(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "";
+        if (!text.contains(cut.getChecksum())) {
+            return UNKNOWN;
+        }
+        SplitHistory saved = readFile(file, CsvOptions.DEFAULT, cut).history();
+        return new SplitHistory(true, saved.entries, saved.unlistedIds, saved.retiredSymbols)
+                .withMarksDate(MARKS_DATE
+                        .matcher(text)
+                        .results()
+                        .map(date -> LocalDate.parse(date.group(1)))
+                        .findFirst()
+                        .orElse(null));
     }
 
     /**
      * Reads the columns of {@code load splits}. A row with only an instrument stands for an unlisted action. Only a file with the
      * column {@code cut_status} can list the splits after the cut, and so states that there are no others.
      */
-    public static SplitHistory readFile(Path file, CsvOptions options, Cut cut) {
+    public static SplitFile readFile(Path file, CsvOptions options, Cut cut) {
         ReferenceIndex instruments = ReferenceIndex.ofInstruments(cut::decodeInstruments);
         try (CsvInput input = CsvInput.open(
                 file, options, List.of(Columns.TRADE_DATE, ReferenceIndex.INSTRUMENT_COLUMN, NUMERATOR, DENOMINATOR))) {
@@ -212,6 +182,8 @@ public record SplitHistory(
             Map<Integer, String> retiredSymbols = new HashMap<>();
             List<Entry> entries = new ArrayList<>();
             Set<Integer> unlistedIds = new HashSet<>();
+            Set<Integer> declaredIds = new HashSet<>();
+            Set<Integer> undeclaredIds = new HashSet<>();
             while (input.nextRow()) {
                 if (exDate.isEmpty() && numerator.isEmpty() && denominator.isEmpty()) {
                     unlistedIds.add(instruments.getId(instrument));
@@ -222,10 +194,11 @@ public record SplitHistory(
                 int instrumentId = isRetired ? instrument.getInt(1, Integer.MAX_VALUE) : instruments.getId(instrument);
                 if (isRetired) {
                     retiredSymbols.put(instrumentId, status.substring(RETIRED_STATUS_PREFIX.length()));
-                } else if (!status.isEmpty() && !status.equals(LATER_STATUS)) {
-                    throw cutStatus.createError(
-                            "expected " + LATER_STATUS + ", " + RETIRED_STATUS_PREFIX + "SYMBOL or nothing");
+                } else if (!status.isEmpty() && !status.equals(LATER_STATUS) && !status.equals(APPLIED_STATUS)) {
+                    throw cutStatus.createError("expected " + APPLIED_STATUS + ", " + LATER_STATUS + ", "
+                            + RETIRED_STATUS_PREFIX + "SYMBOL or nothing");
                 }
+                (status.isEmpty() ? undeclaredIds : declaredIds).add(instrumentId);
                 entries.add(new Entry(
                         instrumentId,
                         exDate.getDate(),
@@ -233,8 +206,10 @@ public record SplitHistory(
                         denominator.getInt(1, Integer.MAX_VALUE),
                         !status.equals(LATER_STATUS)));
             }
-            return new SplitHistory(
-                    true, entries, unlistedIds, retiredSymbols, false, cutStatus.isPresent() ? List.of() : null);
+            declaredIds.removeAll(undeclaredIds);
+            return new SplitFile(
+                    new SplitHistory(true, entries, unlistedIds, retiredSymbols, cutStatus.isPresent(), null),
+                    declaredIds);
         }
     }
 
@@ -245,6 +220,9 @@ public record SplitHistory(
                 : cut.decodeInstruments().stream().map(Instrument::id).collect(Collectors.toSet());
         try (CsvWriter writer = CsvOutput.openWriter(output)) {
             writer.writeRecord("Splits of cut " + cut.getChecksum());
+            if (marksDate != null) {
+                writer.writeRecord(MARKS_DATE_LABEL, marksDate.toString());
+            }
             writer.writeRecord("trade_date", "instrument_id", "numerator", "denominator", "cut_status");
             for (Entry entry : entries) {
                 String retiredSymbol = retiredSymbols.get(entry.instrumentId());

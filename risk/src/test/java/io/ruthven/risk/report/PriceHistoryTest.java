@@ -36,6 +36,7 @@ class PriceHistoryTest {
     private final TestBook book = new TestBook();
     private final Instrument stock = book.addStock("A", "100");
     private SplitHistory splits = SplitHistory.EMPTY;
+    private LocalDate adjustedThrough;
 
     @TempDir
     Path directory;
@@ -90,16 +91,22 @@ class PriceHistoryTest {
     void convertsPricesBeforeASplitOnlyOnce() throws IOException {
         splits = new SplitHistory(true, List.of(new SplitHistory.Entry(1, EX_DATE, 2, 1)));
         for (String model : List.of("symbol,price_change\nA,relative\n", "symbol,price_change\nA,absolute\n")) {
+            adjustedThrough = null;
+            assertIncomplete(UNADJUSTED, model, "--adjusted-through");
+            adjustedThrough = MarketDataFiles.UNADJUSTED;
             assertScenarios(UNADJUSTED, model, -2, 0);
+            adjustedThrough = MarketDataFiles.LAST_ROW;
             assertScenarios("date,A\n2024-01-01,100\n2024-01-02,98\n2024-01-03,98\n", model, -2, 0);
         }
         book.addRow(1, book.addStock("NEW", "50"), "1", "0");
+        adjustedThrough = MarketDataFiles.UNADJUSTED;
         assertScenarios(UNADJUSTED, "symbol,proxy\nNEW,A\n", -3, 0);
     }
 
     @Test
     void vendorColumnHasTheSplitsOfTheInstrumentThatUsesIt() throws IOException {
         splits = new SplitHistory(true, List.of(new SplitHistory.Entry(1, EX_DATE, 2, 1)));
+        adjustedThrough = MarketDataFiles.UNADJUSTED;
         String prices = UNADJUSTED.replace("A", "A.N");
         assertScenarios(prices, "symbol,proxy\nA,A.N\n", -2, 0);
         assertScenarios(prices, "symbol,proxy,price_change,split_adjusted\nA,A.N,absolute,no\n", -2, 0);
@@ -108,7 +115,7 @@ class PriceHistoryTest {
         assertScenarios(prices, "symbol,proxy\nA,A.N\nNEW,A.N\n", -3, 0);
         assertScenarios(
                 "date,INDEX\n2024-01-01,100\n2024-01-02,98\n2024-01-03,98\n",
-                "symbol,proxy\nA,INDEX\nNEW,INDEX\n",
+                "symbol,proxy,split_adjusted\nA,INDEX,yes\nNEW,INDEX,yes\n",
                 -3,
                 0);
     }
@@ -128,17 +135,23 @@ class PriceHistoryTest {
             assertIncomplete(history, model + "yes", "a split after the cut");
         }
         assertScenarios(prices + laterRow, model + "no", -1, 0);
+        adjustedThrough = MarketDataFiles.UNADJUSTED;
         assertScenarios("date,A\n2024-01-03,102\n2024-01-04,100\n2024-01-05,100\n" + laterRow, model, -2, 0);
 
         splits = new SplitHistory(true, List.of(new SplitHistory.Entry(1, LocalDate.of(2024, 1, 8), 2, 1, false)))
-                .withLaterPricesCovered();
+                .withLaterSplitsListed();
         assertScenarios(prices + laterRow, model + "yes", -2, 0);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {50, 99})
-    void cutWithANightSessionUsesNoPriceOfThatSessionsDate(int close) throws IOException {
-        assertScenarios("date,A\n2024-01-02,125\n2024-01-03,100\n2024-01-04,100\n2024-01-05," + close, null, -20, 0);
+    @Test
+    void splitOnTheCutsDateThatWasBookedAfterItIsNoReturn() throws IOException {
+        String prices = "date,A\n2024-01-03,125\n2024-01-04,100\n2024-01-05,50\n";
+        assertIncomplete(prices, "a split after the cut");
+
+        splits = new SplitHistory(true, List.of(new SplitHistory.Entry(1, LocalDate.of(2024, 1, 5), 2, 1, false)))
+                .withLaterSplitsListed();
+        adjustedThrough = MarketDataFiles.UNADJUSTED;
+        assertScenarios(prices, null, -20, 0);
     }
 
     @Test
@@ -179,7 +192,10 @@ class PriceHistoryTest {
     void statedAdjustmentDoesNotCoverASplitThatThePricesPrecede() throws IOException {
         splits = new SplitHistory(true, List.of(new SplitHistory.Entry(1, LocalDate.of(2024, 1, 5), 2, 1)));
         String model = "symbol,price_change,split_adjusted\nA,absolute,yes\n";
-        assertIncomplete("date,A\n2024-01-02,204\n2024-01-03,200\n2024-01-04,200\n", model, "is not adjusted");
+        assertIncomplete("date,A\n2024-01-02,204\n2024-01-03,200\n2024-01-04,200\n", model, "--adjusted-through");
+        adjustedThrough = MarketDataFiles.LAST_ROW;
+        assertScenarios("date,A\n2024-01-02,204\n2024-01-03,200\n2024-01-04,200\n", model, -2, 0);
+        adjustedThrough = LocalDate.of(2024, 1, 5);
         assertScenarios("date,A\n2024-01-02,102\n2024-01-03,100\n2024-01-04,100\n", model, -2, 0);
     }
 
@@ -201,26 +217,7 @@ class PriceHistoryTest {
             book.addRow(1, book.addStock(symbol, "10"), "1", "0");
         }
         assertIncomplete(
-                "date,A,B,C\n2024-01-03,100,7,7\n2024-01-04,100,7,7\n2024-01-05,50,10,10\n", "may follow a split");
-    }
-
-    @Test
-    void statedListOfSplitsDoesNotOverrideAMarkInOtherUnits() throws IOException {
-        splits = SplitHistory.EMPTY.withLaterPricesCovered();
-        String prices = "date,A\n2024-01-03,51\n2024-01-04,50\n2024-01-05,50\n2024-01-08,50\n";
-        String model = "symbol,price_change\nA,absolute\n";
-        assertIncomplete(prices, model, "a split after the cut");
-        assertScenarios(prices.replace(",5", ",9"), model, -1, 0);
-    }
-
-    @Test
-    void smallSplitAfterOneMarkIsNoReturnAlthoughTheOtherMarksAreCurrent() throws IOException {
-        book.addRow(book.addAccount("futures"), book.addStock("B", "10"), "1", "0");
-
-        assertIncomplete(
-                "date,A,B\n2024-01-02,100,7\n2024-01-03,100,7\n2024-01-04,100,7\n2024-01-05,87.5,10\n",
-                "may follow a split");
-        assertScenarios("date,A,B\n2024-01-03,125,5\n2024-01-04,100,5\n2024-01-05,98,10\n", null, -20, 8);
+                "date,A,B,C\n2024-01-03,100,7,7\n2024-01-04,100,7,7\n2024-01-05,50,10,10\n", "a split after the cut");
     }
 
     @Test
@@ -239,8 +236,7 @@ class PriceHistoryTest {
             assertScenarios(prices, model + "99,OLD.N,\n", -16, 0);
             assertScenarios(prices, model + "99,OLD.L,\n", -16, -100.0 / 21);
         }
-        splits = new SplitHistory(true, entries, Set.of(), Map.of(99, "OTHER"));
-        assertScenarios(prices, model, -16, -100.0 / 21);
+        assertScenarios(prices, model.replace(",no", ",yes"), -16, -100.0 / 21);
     }
 
     @Test
@@ -259,10 +255,12 @@ class PriceHistoryTest {
     void positionsOfAnEarlierTradeDateKeepTheOldUnits() throws IOException {
         splits = new SplitHistory(true, List.of(new SplitHistory.Entry(1, EX_DATE, 2, 1)))
                 .forTradeDate(EX_DATE.minusDays(1));
+        adjustedThrough = MarketDataFiles.UNADJUSTED;
         assertScenarios(UNADJUSTED, "symbol,price_change\nA,absolute\n", -4, 0);
+        assertScenarios(UNADJUSTED, null, -2, 0);
+        adjustedThrough = EX_DATE;
         assertScenarios(
                 "date,A\n2024-01-01,100\n2024-01-02,98\n2024-01-03,98\n", "symbol,price_change\nA,absolute\n", -4, 0);
-        assertScenarios(UNADJUSTED, null, -2, 0);
     }
 
     @Test
@@ -272,7 +270,8 @@ class PriceHistoryTest {
                 List.of(
                         new SplitHistory.Entry(1, EX_DATE.minusDays(1), 2, 1),
                         new SplitHistory.Entry(1, EX_DATE, 2, 1)));
-        assertScenarios(UNADJUSTED, "symbol,split_adjusted\nA,no\n", -2, 0);
+        adjustedThrough = EX_DATE.minusDays(1);
+        assertScenarios(UNADJUSTED, null, -2, 0);
     }
 
     @Test
@@ -289,6 +288,7 @@ class PriceHistoryTest {
     @Test
     void proxyKeepsTheSplitsOfItsRetiredInstrument() throws IOException {
         List<SplitHistory.Entry> entries = List.of(new SplitHistory.Entry(99, EX_DATE, 2, 1));
+        adjustedThrough = MarketDataFiles.UNADJUSTED;
         String prices = UNADJUSTED.replace("A", "OLD");
         splits = new SplitHistory(true, entries, Set.of(), Map.of(99, "OLD"));
         assertScenarios(prices, "symbol,proxy\nA,OLD\n", -2, 0);
@@ -298,17 +298,24 @@ class PriceHistoryTest {
         assertThat(MissingInput.summarizeInputs(
                         computeReport(prices, "symbol,proxy\nA,OLD\n").missingInputs()))
                 .contains("retired instrument 99", "split_adjusted");
-        assertScenarios(prices, "symbol,proxy,split_adjusted\nA,OLD,no\n", -2, 0);
-        assertScenarios("date,INDEX\n2024-01-01,100\n2024-01-02,98\n2024-01-03,98\n", "symbol,proxy\nA,INDEX\n", -2, 0);
+        assertScenarios(prices, "instrument_id,proxy\n1,OLD\n99,OLD\n", -2, 0);
+        assertScenarios(
+                "date,INDEX\n2024-01-01,100\n2024-01-02,98\n2024-01-03,98\n",
+                "symbol,proxy,split_adjusted\nA,INDEX,yes\n",
+                -2,
+                0);
     }
 
     @Test
     void sidecarKeepsLaterSplitsAndThoseOfRetiredInstruments() throws IOException {
         splits = new SplitHistory(
-                true,
-                List.of(new SplitHistory.Entry(1, EX_DATE, 2, 1, false), new SplitHistory.Entry(99, EX_DATE, 3, 2)),
-                Set.of(),
-                Map.of(99, "OLD"));
+                        true,
+                        List.of(
+                                new SplitHistory.Entry(1, EX_DATE, 2, 1, false),
+                                new SplitHistory.Entry(99, EX_DATE, 3, 2)),
+                        Set.of(),
+                        Map.of(99, "OLD"))
+                .withMarksDate(EX_DATE);
         Path cutFile = directory.resolve("book.cut");
         splits.writeSidecar(book.renderCut(), Files.newOutputStream(SplitHistory.getSidecarFile(cutFile)));
         assertThat(SplitHistory.readSidecar(cutFile, book.renderCut())).isEqualTo(splits);
@@ -413,7 +420,8 @@ class PriceHistoryTest {
                 model == null ? null : Files.writeString(directory.resolve("model.csv"), model),
                 null,
                 2,
-                CsvOptions.DEFAULT);
+                CsvOptions.DEFAULT,
+                adjustedThrough);
         return RiskCalculator.computeReport(book.renderCut(), splits, new MarketData(files), RiskSettings.DEFAULT);
     }
 }

@@ -27,11 +27,19 @@ final class MarkBlock {
     /** One for each mark, or one for all. */
     private final List<MarkOrigin> origins;
 
+    private final long lastEpochDay;
+
     private @Nullable Conversion conversion;
 
     MarkBlock(MarksVersion.Chunk chunk, List<MarkOrigin> origins) {
         this.chunk = chunk;
         this.origins = origins;
+        lastEpochDay = origins.stream().mapToLong(MarkOrigin::epochDay).max().orElse(-1);
+    }
+
+    /** Returns the date of the newest mark, or a negative number if no mark has one. */
+    long getLastEpochDay() {
+        return lastEpochDay;
     }
 
     static MarkBlock of(List<Entry> entries) {

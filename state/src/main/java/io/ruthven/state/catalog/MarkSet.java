@@ -55,6 +55,11 @@ final class MarkSet {
                 loaded.exchangeRates());
     }
 
+    /** Returns the date of the newest mark, or a negative number if no mark has one. */
+    long getLastEpochDay() {
+        return blocks.stream().mapToLong(MarkBlock::getLastEpochDay).max().orElse(-1);
+    }
+
     MarksVersion getLoadedMarks() {
         return loaded;
     }

@@ -7,16 +7,19 @@ import io.ruthven.protocol.command.CommitDatedMarks;
 import io.ruthven.protocol.command.CommitMarks;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.MarksChunk;
+import io.ruthven.protocol.command.MarksDate;
 import io.ruthven.protocol.command.MarksVersion;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.RestoreMarks;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.rows.collection.PersistentMap;
+import java.time.LocalDate;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +98,17 @@ public final class MarksCatalog {
                 .sorted(Comparator.comparingLong(
                         version -> isLive(version) ? Long.MAX_VALUE : version.lastUsePosition()))
                 .map(LoadedVersion::getName)
+                .toList();
+    }
+
+    /** Captures the loaded versions. The supplier returns the dates of those that have one, on any thread. */
+    public Supplier<List<MarksDate>> captureDates() {
+        Collection<LoadedVersion> versions = loadedVersions.values();
+        return () -> versions.stream()
+                .filter(version -> version.contents().getLastEpochDay() >= 0)
+                .map(version -> new MarksDate(
+                        version.getName(),
+                        LocalDate.ofEpochDay(version.contents().getLastEpochDay())))
                 .toList();
     }
 

@@ -6,6 +6,7 @@ import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.IdBlock;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.MarksDate;
 import io.ruthven.protocol.command.PendingAmendment;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.cut.RowBatch;
@@ -28,6 +29,7 @@ import io.ruthven.state.catalog.CutCatalog;
 import io.ruthven.state.catalog.CutListing;
 import io.ruthven.state.catalog.ReferenceCatalog;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -241,6 +243,10 @@ public final class QueryService {
                 ReferenceCatalog reference = state.getReferenceData().copy();
                 yield createValueSender(writer ->
                         writer.writeList(ReferenceQueries.findUnlistedActions(reference), UnlistedAction::encode));
+            }
+            case MARKS_DATES -> {
+                Supplier<List<MarksDate>> dates = state.getMarks().captureDates();
+                yield createValueSender(writer -> writer.writeList(dates.get(), MarksDate::encode));
             }
             case RETIRED_INSTRUMENTS ->
                 createListSender(state.getReferenceData().getRetiredIds(), IdBlock::encode);
