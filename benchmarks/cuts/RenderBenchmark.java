@@ -34,7 +34,7 @@ final class RenderBenchmark {
                                 RenderedCut cut = renderer.renderCut(book.createSource(store))
                                         .toCompletableFuture()
                                         .join();
-                                cut.getManifest().toCompletableFuture().join();
+                                cut.getResult().toCompletableFuture().join();
                                 cut.release();
                             }));
                 }

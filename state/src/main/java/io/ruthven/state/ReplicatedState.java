@@ -9,6 +9,7 @@ import io.ruthven.rows.position.PositionStore;
 import io.ruthven.state.booking.Ledger;
 import io.ruthven.state.booking.context.HistoryRecorder;
 import io.ruthven.state.catalog.Catalogs;
+import io.ruthven.state.catalog.ReferenceCatalog;
 import io.ruthven.state.history.FillHistory;
 import java.time.LocalDate;
 import java.util.List;
@@ -81,15 +82,22 @@ final class ReplicatedState {
         if (cut == null) {
             throw new IllegalStateException("the command at position " + position + " took no cut");
         }
+        return createCutSource(cut);
+    }
+
+    CutSource createCutSource(CutInfo cut) {
         EndOfDay endOfDay = cut.endOfDay();
+        ReferenceCatalog reference = catalogs.getReference().copy();
         return new CutSource(
                 cut,
                 catalogs.getCuts().getEndOfDayPositionBefore(endOfDay == null ? LocalDate.MAX : endOfDay.tradeDate()),
                 ledger.getSourceStatistics(),
-                catalogs.getReference().getInstruments(),
-                catalogs.getReference().getAccounts(),
-                catalogs.getMarks().findCutMarks(cut.marksVersion(), catalogs.getReference()),
-                positions.takeSnapshot());
+                reference.getInstruments(),
+                reference.getAccounts(),
+                catalogs.getMarks().findCutMarks(cut.marksVersion(), reference),
+                positions.takeSnapshot(),
+                () -> CutSplits.listEntries(reference),
+                catalogs.findShards() != null);
     }
 
     static void checkVersion(Genesis genesis) {

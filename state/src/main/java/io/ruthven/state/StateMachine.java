@@ -17,6 +17,9 @@ import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.ResultSink;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.command.Feature;
+import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.rows.cut.CutSource;
 import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.slice.SliceMap;
 import io.ruthven.rows.position.PositionStore;
@@ -323,6 +326,14 @@ public final class StateMachine {
     public @Nullable HeaderHashes findConfirmedHeader(long position) {
         CutReports reports = shardRules.findReports(position);
         return reports == null ? null : reports.findConfirmedHeader();
+    }
+
+    /** Returns the applied state as a cut of the newest active format, without changing or logging anything. */
+    public CutSource captureUnloggedCut() {
+        int formatVersion = log.hasFeature(Feature.CUT_FORMAT_2) ? CutRoot.FORMAT_VERSION : CreateCut.FORMAT_VERSION;
+        String marksVersion = catalogs.getMarks().resolveName("");
+        return state.createCutSource(
+                new CutInfo(getPosition(), new UUID(0, 0), "", 0, formatVersion, marksVersion, null, 0, ""));
     }
 
     /** Returns the position shards, for reads only. */

@@ -58,7 +58,25 @@ final class PackedLeaf<V> {
     }
 
     V decodeValue(int index, Function<ByteReader, V> decoder) {
-        return decoder.apply(new ByteReader(bytes, offsets[index], offsets[index + 1] - offsets[index]));
+        return decoder.apply(openValue(index));
+    }
+
+    int getKey(int index) {
+        return keys[index];
+    }
+
+    ByteReader openValue(int index) {
+        return new ByteReader(bytes, offsets[index], offsets[index + 1] - offsets[index]);
+    }
+
+    boolean hasSameValue(int index, PackedLeaf<?> other, int otherIndex) {
+        return Arrays.equals(
+                bytes,
+                offsets[index],
+                offsets[index + 1],
+                other.bytes,
+                other.offsets[otherIndex],
+                other.offsets[otherIndex + 1]);
     }
 
     V getCachedValue(int index, Function<ByteReader, V> decoder) {

@@ -4,6 +4,7 @@ import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import java.util.AbstractList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.RandomAccess;
@@ -18,6 +19,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PackedMap<V> {
     private static final int MAX_LEAF_SIZE = 32;
+
+    /** Receives the differences between two maps. */
+    @FunctionalInterface
+    public interface ChangeVisitor {
+        /** {@code value} covers exactly the new encoding, and is null if the key was removed. */
+        void visitChange(int key, @Nullable ByteReader value);
+    }
 
     private final BiConsumer<V, ByteWriter> encoder;
     private final Function<ByteReader, V> decoder;
@@ -90,6 +98,33 @@ public final class PackedMap<V> {
         return values;
     }
 
+    /** Returns a map of {@code sortedValues}: in constant time if they are the {@link #values} of a map with this encoding. */
+    public PackedMap<V> withOnlyValues(Collection<V> sortedValues, ToIntFunction<V> keyFunction) {
+        if (sortedValues instanceof PackedMap<V>.Values view) {
+            return view.getMap();
+        }
+        byte[] encoded = new ByteWriter().writeList(sortedValues, encoder).toByteArray();
+        return new PackedMap<>(encoder, decoder).readValues(new ByteReader(encoded), keyFunction);
+    }
+
+    /** Visits in key order the entries that differ from those of {@code older}. It reads no leaf that the two share. */
+    public void visitChanges(PackedMap<V> older, ChangeVisitor visitor) {
+        LeafCursor removed = new LeafCursor();
+        LeafCursor added = new LeafCursor();
+        leavesByMinKey.visitUnsharedValues(older.leavesByMinKey, removed::addLeaf, added::addLeaf);
+        for (long key = Math.min(removed.getKey(), added.getKey());
+                key != LeafCursor.END_KEY;
+                key = Math.min(removed.getKey(), added.getKey())) {
+            if (added.getKey() != key) {
+                visitor.visitChange((int) key, null);
+            } else if (removed.getKey() != key || !added.hasSameValue(removed)) {
+                visitor.visitChange((int) key, added.openValue());
+            }
+            removed.skipKey(key);
+            added.skipKey(key);
+        }
+    }
+
     /** Writes the same bytes as {@link ByteWriter#writeList} does for {@link #values}, without decoding them. */
     public void writeValues(ByteWriter writer) {
         writer.writeVarLong(size);
@@ -122,6 +157,10 @@ public final class PackedMap<V> {
     private final class Values extends AbstractList<V> implements RandomAccess {
         /** Built at the first access, because most versions of the map are never listed. */
         private volatile @Nullable LeafDirectory directory;
+
+        PackedMap<V> getMap() {
+            return PackedMap.this;
+        }
 
         @Override
         public int size() {

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +63,56 @@ public final class PersistentMap<K extends Comparable<? super K>, V> {
     /** Returns the values in key order, as the same object on every call. */
     public Collection<V> values() {
         return values;
+    }
+
+    /**
+     * Passes on, in key order, the values that only {@code older} or only this map has, compared by identity. It skips
+     * the subtrees that the two share.
+     */
+    void visitUnsharedValues(PersistentMap<K, V> older, Consumer<V> olderConsumer, Consumer<V> newerConsumer) {
+        Deque<Node<K, V>> olderStack = new ArrayDeque<>();
+        Deque<Node<K, V>> newerStack = new ArrayDeque<>();
+        pushSubtree(olderStack, older.root);
+        pushSubtree(newerStack, root);
+        while (!olderStack.isEmpty() || !newerStack.isEmpty()) {
+            Node<K, V> olderNode = olderStack.peek();
+            Node<K, V> newerNode = newerStack.peek();
+            if (isShared(olderNode, newerNode)) {
+                olderStack.pop();
+                newerStack.pop();
+            } else if (Math.max(getHeight(olderNode), getHeight(newerNode)) > 1) {
+                expandSubtree(getHeight(olderNode) > getHeight(newerNode) ? olderStack : newerStack);
+            } else if (newerNode == null || (olderNode != null && olderNode.key.compareTo(newerNode.key) <= 0)) {
+                olderConsumer.accept(olderStack.pop().value);
+            } else {
+                newerConsumer.accept(newerStack.pop().value);
+            }
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private boolean isShared(@Nullable Node<K, V> older, @Nullable Node<K, V> newer) {
+        return older != null
+                && newer != null
+                && (older == newer
+                        || (older.height == 1
+                                && newer.height == 1
+                                && older.value == newer.value
+                                && older.key.compareTo(newer.key) == 0));
+    }
+
+    /** Replaces the top subtree with its left subtree, its own entry and its right subtree. */
+    private void expandSubtree(Deque<Node<K, V>> stack) {
+        Node<K, V> node = stack.pop();
+        pushSubtree(stack, node.right);
+        stack.push(node.withChildren(null, null));
+        pushSubtree(stack, node.left);
+    }
+
+    private void pushSubtree(Deque<Node<K, V>> stack, @Nullable Node<K, V> subtree) {
+        if (subtree != null) {
+            stack.push(subtree);
+        }
     }
 
     private @Nullable Node<K, V> findFloor(K key) {

@@ -8,6 +8,12 @@ import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.rows.position.PositionSnapshot;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import io.ruthven.protocol.cut.CutHeader;
+import io.ruthven.protocol.cut.CutSection;
+import io.ruthven.protocol.cut.SplitEntry;
 import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param sources in ascending order of trade date, then source
  * @param instruments in ascending order of ID; the same object while unchanged, so that its encoding is reused
  * @param accounts likewise
+ * @param splits lists the splits of format 2, on any thread
+ * @param isSharded whether shard servers render the accounts and the rows
  */
 public record CutSource(
         CutInfo info,
@@ -26,7 +34,37 @@ public record CutSource(
         Collection<Instrument> instruments,
         Collection<Account> accounts,
         @Nullable MarksVersion marks,
-        CompletionStage<PositionSnapshot> positions) {
+        CompletionStage<PositionSnapshot> positions,
+        Supplier<List<SplitEntry>> splits,
+        boolean isSharded) {
+    private static final MarksVersion NO_MARKS = MarksVersion.ofChunks("", List.of(), List.of());
+
+    /** Creates the source of an unsharded cut without splits. */
+    public CutSource(
+            CutInfo info,
+            long previousEndOfDayPosition,
+            List<SourceStatistics> sources,
+            Collection<Instrument> instruments,
+            Collection<Account> accounts,
+            @Nullable MarksVersion marks,
+            CompletionStage<PositionSnapshot> positions) {
+        this(info, previousEndOfDayPosition, sources, instruments, accounts, marks, positions, List::of, false);
+    }
+
+    MarksVersion getMarksOrEmpty() {
+        return Objects.requireNonNullElse(marks, NO_MARKS);
+    }
+
+    CutHeader createHeader(Map<CutSection, Integer> entryCounts) {
+        return new CutHeader(
+                info.clusterId(),
+                info.position(),
+                info.timestampMicros(),
+                previousEndOfDayPosition,
+                getMarksOrEmpty().name(),
+                entryCounts);
+    }
+
     /** Closes the position snapshot without rendering it. */
     public void discard() {
         positions.thenAccept(PositionSnapshot::close);

@@ -59,6 +59,11 @@ public final class PieceRenderer {
         return piece;
     }
 
+    /** Returns a piece without rows. */
+    RenderedPiece createPiece(List<CompletableFuture<CutPart>> parts, Runnable expediter) {
+        return new RenderedPiece(parts, parts.size(), pool, expediter);
+    }
+
     void startWorkers(RenderJob job, int workerCount) {
         if (workerCount > 0) {
             workers.execute(() -> runJob(job, workerCount));

@@ -58,6 +58,12 @@ final class RenderJob {
         return part;
     }
 
+    /** Completes with all results after the last. */
+    static <T> CompletableFuture<List<T>> joinAll(List<CompletableFuture<T>> futures) {
+        return CompletableFuture.allOf(futures.toArray(new CompletableFuture<?>[0]))
+                .thenApply(unused -> futures.stream().map(CompletableFuture::join).toList());
+    }
+
     int getTaskCount() {
         return taskCount;
     }

@@ -2,41 +2,55 @@ package io.ruthven.rows.cut;
 
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutHeader;
-import io.ruthven.protocol.cut.CutManifest;
+import java.util.List;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Supplier;
 
-/** A cut of format 1 that is rendering or rendered. Its references are those of {@link #getParts}. Thread-safe. */
+/** A voter's share of a cut, rendering or rendered. The receiver holds one reference to each piece. Thread-safe. */
 public final class RenderedCut {
+    private final int formatVersion;
     private final CutHeader header;
-    private final RenderedPiece parts;
-    private final CompletionStage<CutManifest> manifest;
+    private final List<RenderedPiece> pieces;
+    private final CompletionStage<RenderResult> result;
+    private final Supplier<CompletionStage<Cut>> assembler;
 
-    RenderedCut(CutHeader header, RenderedPiece parts) {
+    RenderedCut(
+            int formatVersion,
+            CutHeader header,
+            List<RenderedPiece> pieces,
+            CompletionStage<RenderResult> result,
+            Supplier<CompletionStage<Cut>> assembler) {
+        this.formatVersion = formatVersion;
         this.header = header;
-        this.parts = parts;
-        manifest = parts.getContents().thenApply(contents -> CutManifest.of(header, contents.parts()));
+        this.pieces = pieces;
+        this.result = result;
+        this.assembler = assembler;
+    }
+
+    public int getFormatVersion() {
+        return formatVersion;
     }
 
     public CutHeader getHeader() {
         return header;
     }
 
-    public RenderedPiece getParts() {
-        return parts;
+    /** Returns the pieces by index. Format 1 has one with all parts, and a sharded cut has none for its slices. */
+    public List<RenderedPiece> getPieces() {
+        return pieces;
     }
 
     /** Completes after the last part. */
-    public CompletionStage<CutManifest> getManifest() {
-        return manifest;
+    public CompletionStage<RenderResult> getResult() {
+        return result;
     }
 
-    /** Returns the whole cut, which is valid until the caller releases its reference. */
+    /** Returns the whole cut, which is valid until {@link #release}. Fails for a sharded cut. */
     public CompletionStage<Cut> assembleCut() {
-        return manifest.thenCombine(
-                parts.getContents(), (completed, contents) -> new Cut(completed, contents.parts(), null));
+        return assembler.get();
     }
 
     public void release() {
-        parts.release();
+        pieces.forEach(RenderedPiece::release);
     }
 }

@@ -32,9 +32,7 @@ public final class RenderedPiece {
         this.firstRowPartIndex = firstRowPartIndex;
         this.pool = pool;
         this.expediter = expediter;
-        contents = CompletableFuture.allOf(parts.toArray(new CompletableFuture<?>[0]))
-                .thenApply(unused ->
-                        new CutPiece(parts.stream().map(CompletableFuture::join).toList()));
+        contents = RenderJob.joinAll(parts).thenApply(CutPiece::new);
     }
 
     /** Gives this render priority, because a client waits for a part. */

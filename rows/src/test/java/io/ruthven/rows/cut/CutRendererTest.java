@@ -105,8 +105,8 @@ class CutRendererTest {
                 .join();
         assertThat(tasks).hasSize(1);
 
-        cut.getParts().expediteRender();
-        cut.getParts().expediteRender();
+        cut.getPieces().get(0).expediteRender();
+        cut.getPieces().get(0).expediteRender();
 
         assertThat(tasks).hasSize(8);
     }
@@ -124,10 +124,10 @@ class CutRendererTest {
     void arraysAreReusedOnlyAfterTheLastReferenceIsReleased() {
         PositionStore store = createStore(2, 16_384);
         RenderedCut first = renderCut(renderer, createSource(store));
-        int chunkIndex = first.getParts().getPartCount() - 1;
+        int chunkIndex = first.getPieces().get(0).getPartCount() - 1;
         CutPart firstChunk = getPart(first, chunkIndex);
 
-        assertThat(first.getParts().tryRetain()).isTrue();
+        assertThat(first.getPieces().get(0).tryRetain()).isTrue();
         first.release();
         RenderedCut second = renderCut(renderer, createSource(store));
         first.release();
@@ -138,7 +138,7 @@ class CutRendererTest {
                 .isGreaterThanOrEqualTo(firstChunk.offset() + firstChunk.length());
         assertThat(getPart(third, chunkIndex).bytes()).isSameAs(firstChunk.bytes());
         assertThat(getPart(third, chunkIndex).offset()).isEqualTo(firstChunk.offset());
-        assertThat(first.getParts().tryRetain()).isFalse();
+        assertThat(first.getPieces().get(0).tryRetain()).isFalse();
         assertThat(getPart(third, 2)).as("unchanged instruments").isSameAs(getPart(first, 2));
     }
 
@@ -161,7 +161,7 @@ class CutRendererTest {
     }
 
     private static CutPart getPart(RenderedCut cut, int index) {
-        return cut.getParts().getPart(index).toCompletableFuture().join();
+        return cut.getPieces().get(0).getPart(index).toCompletableFuture().join();
     }
 
     private static byte[] toFile(RenderedCut cut) throws IOException {

@@ -1,6 +1,6 @@
 package io.ruthven.server.cut;
 
-import io.ruthven.protocol.cut.CutManifest;
+import io.ruthven.rows.cut.RenderResult;
 import io.ruthven.rows.cut.RenderedCut;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +12,8 @@ final class CachedCut {
     /** Completes when rendering starts. The cache owns the first reference. */
     final CompletableFuture<RenderedCut> rendered = new CompletableFuture<>();
 
-    /** Completes when the local checksum is known to equal the logged one. */
-    final CompletableFuture<CutManifest> confirmedManifest = new CompletableFuture<>();
+    /** Completes when the local result is known to equal the logged one. */
+    final CompletableFuture<RenderResult> confirmedResult = new CompletableFuture<>();
 
     volatile long lastUsedNs;
     boolean renderStarted;
@@ -24,7 +24,7 @@ final class CachedCut {
     private long renderStartMicros;
 
     @Nullable
-    CutManifest localManifest;
+    RenderResult localResult;
 
     CachedCut(long position) {
         this.position = position;
@@ -43,10 +43,14 @@ final class CachedCut {
     }
 
     boolean isConfirmed() {
-        return confirmedManifest.isDone();
+        return confirmedResult.isDone();
     }
 
     long getByteCount() {
-        return localManifest == null ? 0 : localManifest.getFileLength();
+        return localResult == null ? 0 : localResult.byteCount();
+    }
+
+    boolean hasRows() {
+        return localResult instanceof RenderResult.WholeCut;
     }
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Cuts by position. Any thread may look one up; only the sequencer removes. A reader never prevents an eviction. */
 final class CutCache {
-    /** A cut unused for this long gives its arrays to the next one, so periodic cuts allocate nothing. */
+    /** A cut with rows that is unused for this long gives its arrays to the next one, so periodic cuts allocate nothing. */
     private static final long IDLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
 
     /** Cuts of this total size are cheaper to keep than to rebuild, however long they are idle. */
@@ -57,7 +57,7 @@ final class CutCache {
     void removeCut(CachedCut cut, RequestFailedException cause) {
         if (cuts.remove(cut.position, cut)) {
             cut.rendered.completeExceptionally(cause);
-            cut.confirmedManifest.completeExceptionally(cause);
+            cut.confirmedResult.completeExceptionally(cause);
             if (!cut.rendered.isCompletedExceptionally()) {
                 cut.rendered.join().release();
             }
@@ -78,7 +78,7 @@ final class CutCache {
                 .mapToLong(candidate -> candidate.cut.getByteCount())
                 .sum();
         for (Candidate candidate : candidates) {
-            boolean isIdle = candidate.idleNs > IDLE_TIMEOUT_NS && byteCount > IDLE_RETAINED_BYTES;
+            boolean isIdle = candidate.cut.hasRows() && candidate.idleNs > IDLE_TIMEOUT_NS && byteCount > IDLE_RETAINED_BYTES;
             if (isIdle
                     || cutCount >= settings.maxCachedCuts()
                     || byteCount + reservedBytes > settings.maxCacheBytes()) {

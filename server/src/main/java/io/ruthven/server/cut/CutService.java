@@ -2,7 +2,11 @@ package io.ruthven.server.cut;
 
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CutInfo;
-import io.ruthven.protocol.cut.CutManifest;
+import io.ruthven.protocol.command.HeaderReport;
+import io.ruthven.protocol.cut.CutRoot;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.rows.cut.RenderResult;
+import io.ruthven.state.catalog.HeaderHashes;
 import io.ruthven.protocol.cut.PartPool;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request.GetCutManifest;
@@ -32,7 +36,8 @@ import org.slf4j.LoggerFactory;
  * Takes each cut from its log command to a confirmed checksum, and provides it to readers.
  *
  * <p>A cut is rendered when its command applies, or rebuilt when a reader asks for one that is not cached. Either way
- * its manifest is withheld until the local checksum equals the one that two replicas have logged.
+ * its manifest or root is withheld until the local checksum equals the one that two replicas have logged. Of a sharded
+ * cut, a replica renders and reports the header and reference pieces only, and the root comes from the log.
  */
 public final class CutService {
     private static final Logger LOG = LoggerFactory.getLogger(CutService.class);
@@ -48,6 +53,8 @@ public final class CutService {
     private final CutRenderer renderer;
     private final CutCache cache;
     private final RenderWarmUp warmUp;
+    private final ShardedRoots shardedRoots;
+    private final CutRequests requests;
 
     /** Applied cuts that wait for memory, in position order. Each holds a snapshot, and counts as in progress. */
     private final Queue<DeferredRender> deferredRenders = new ArrayDeque<>();
@@ -80,6 +87,8 @@ public final class CutService {
         expectedCutBytes = settings.maxCacheBytes();
         cache = new CutCache(settings, clock);
         warmUp = new RenderWarmUp(host, settings, this::renderLiveRows);
+        shardedRoots = new ShardedRoots(host, clock, sequencer);
+        requests = new CutRequests(host, sequencer, shardedRoots, this::requestCut);
         sequencer.execute(() -> sequencer.schedule(SWEEP_INTERVAL_NS, this::sweepUnconfirmedCuts));
     }
 
@@ -105,19 +114,34 @@ public final class CutService {
     /** Compares the local copy, if it is rendered, with a checksum that the log has confirmed. Sequencer only. */
     public void onChecksumConfirmed(long position, String checksum) {
         CachedCut cut = cache.findCut(position);
-        CutManifest manifest = cut == null ? null : cut.localManifest;
-        if (cut == null || manifest == null) {
-            return;
+        if (cut != null && cut.localResult instanceof RenderResult.WholeCut whole) {
+            finishCut(cut, whole, whole.checksum().equals(checksum));
         }
-        if (manifest.getChecksum().equals(checksum)) {
-            if (cut.confirmedManifest.complete(manifest) && LOG.isDebugEnabled()) {
-                LOG.debug("{}", cut.describeStages(clock.getEpochMicros()));
-            }
-        } else {
+    }
+
+    /** Does {@link #onChecksumConfirmed} for a sharded cut, and answers the requests for its root. Sequencer only. */
+    public void onCutConfirmed(CutRoot root) {
+        shardedRoots.onCutConfirmed(root);
+        onHeaderConfirmed(root.position(), new HeaderHashes(root.headerHash(), root.referenceHash()));
+    }
+
+    private void onHeaderConfirmed(long position, HeaderHashes confirmed) {
+        CachedCut cut = cache.findCut(position);
+        if (cut != null && cut.localResult instanceof RenderResult.VoterPieces pieces) {
+            HeaderReport own = createHeaderReport(position, pieces);
+            finishCut(cut, pieces, HeaderHashes.of(own).equals(confirmed));
+            host.auditHeader(own, confirmed);
+        }
+    }
+
+    private void finishCut(CachedCut cut, RenderResult result, boolean matchesLog) {
+        if (!matchesLog) {
             cache.removeCut(
                     cut,
                     new RequestFailedException(
-                            ErrorCode.UNAVAILABLE, "replica " + replicaId + " has diverged at cut " + position));
+                            ErrorCode.UNAVAILABLE, "replica " + replicaId + " has diverged at cut " + cut.position));
+        } else if (cut.confirmedResult.complete(result) && LOG.isDebugEnabled()) {
+            LOG.debug("{}", cut.describeStages(clock.getEpochMicros()));
         }
         startDeferredRenders();
     }
@@ -132,35 +156,9 @@ public final class CutService {
         return liveRenderCount.get() > 0;
     }
 
-    /** Answers as soon as the part is rendered. The cut is retained only while the part is copied. Any thread. */
-    public void getPart(GetCutPart request, Responder responder) {
-        PieceService.sendPart(
-                () -> requestStage(request.position(), cached -> cached.rendered)
-                        .thenApply(RenderedCut::getParts),
-                request.position(),
-                request.partIndex(),
-                responder);
-    }
-
-    /** Answers once the cut is confirmed. Fails for a released cut, even if it is still cached. Any thread. */
-    public void getManifest(GetCutManifest request, Responder responder) {
-        sequencer.execute(() -> PieceService.awaitStage(
-                host.findCut(request.position())
-                        .thenCompose(info -> requestStage(info.position(), cached -> cached.confirmedManifest)),
-                responder,
-                manifest -> responder.respond(new Response.Data(manifest.getBytes(), 0, manifest.getBytes().length))));
-    }
-
-    /** A shared lookup may have begun before the position was retained, so a request repeats one that finds no cut. */
-    private <T> CompletionStage<T> requestStage(long position, Function<CachedCut, CompletionStage<T>> stage) {
-        return stage.apply(requestCut(position))
-                .exceptionallyComposeAsync(
-                        failure -> RequestFailedException.fromCause(failure)
-                                        .getCode()
-                                        .isRetryable()
-                                ? CompletableFuture.failedFuture(failure)
-                                : host.findCut(position).thenCompose(info -> stage.apply(requestCut(position))),
-                        sequencer);
+    /** Answers a request for the contents of a cut, or returns false if {@code request} is none. Any thread. */
+    public boolean tryAnswer(Request request, Responder responder) {
+        return requests.tryAnswer(request, responder);
     }
 
     private CachedCut requestCut(long position) {
@@ -227,7 +225,7 @@ public final class CutService {
         CompletionStage<RenderedCut> render = cut.isRebuilt ? renderCut(source) : renderLiveRows(source);
         render.thenAccept(rendered -> {
             if (cut.rendered.complete(rendered)) {
-                rendered.getManifest().thenAccept(manifest -> sequencer.execute(() -> onRendered(cut, manifest)));
+                rendered.getResult().thenAccept(result -> sequencer.execute(() -> onRendered(cut, result)));
             } else {
                 rendered.release();
             }
@@ -237,8 +235,8 @@ public final class CutService {
     private CompletionStage<RenderedCut> renderLiveRows(CutSource source) {
         liveRenderCount.incrementAndGet();
         CompletionStage<RenderedCut> render = renderCut(source);
-        render.thenCompose(RenderedCut::getManifest)
-                .whenComplete((manifest, failure) -> liveRenderCount.decrementAndGet());
+        render.thenCompose(RenderedCut::getResult)
+                .whenComplete((result, failure) -> liveRenderCount.decrementAndGet());
         return render;
     }
 
@@ -247,32 +245,44 @@ public final class CutService {
         return host.isLeader() ? renderer.renderCutInBackground(source) : renderer.renderCut(source);
     }
 
-    private void onRendered(CachedCut cut, CutManifest manifest) {
-        cut.localManifest = manifest;
+    private void onRendered(CachedCut cut, RenderResult result) {
+        cut.localResult = result;
         if (cut.position > newestRenderedPosition) {
             newestRenderedPosition = cut.position;
-            expectedCutBytes = manifest.getFileLength();
+            expectedCutBytes = Math.max(1, result.byteCount());
             startDeferredRenders();
         }
         cut.renderEndMicros = clock.getEpochMicros();
         cut.renderEndNs = clock.getMonotonicNs();
-        reportChecksum(cut, manifest);
+        reportResult(cut);
         checkConfirmation(cut);
     }
 
-    private void reportChecksum(CachedCut cut, CutManifest manifest) {
-        host.reportChecksum(
-                new ChecksumReport(
-                        ChecksumReport.Subject.CUT,
-                        cut.position,
-                        replicaId,
-                        manifest.getRowCount(),
-                        manifest.getChecksum()),
-                cut.rendered.join().getHeader());
+    /** Does nothing until the cut is rendered. */
+    private void reportResult(CachedCut cut) {
+        if (cut.localResult instanceof RenderResult.WholeCut whole) {
+            host.reportChecksum(
+                    new ChecksumReport(
+                            ChecksumReport.Subject.CUT, cut.position, replicaId, whole.rowCount(), whole.checksum()),
+                    cut.rendered.join().getHeader());
+        } else if (cut.localResult instanceof RenderResult.VoterPieces pieces) {
+            host.reportHeader(createHeaderReport(cut.position, pieces));
+        }
+    }
+
+    private HeaderReport createHeaderReport(long position, RenderResult.VoterPieces pieces) {
+        return new HeaderReport(position, replicaId, pieces.headerHash(), pieces.referenceHash());
     }
 
     /** Covers a confirmation that preceded the render or arrived in a checkpoint, and a release before confirmation. */
     private void checkConfirmation(CachedCut cut) {
+        if (cut.localResult instanceof RenderResult.VoterPieces) {
+            awaitHost(
+                    cut,
+                    host.findConfirmedHeader(cut.position),
+                    hashes -> hashes.ifPresent(confirmed -> onHeaderConfirmed(cut.position, confirmed)));
+            return;
+        }
         awaitHost(cut, host.findCut(cut.position), info -> {
             if (info.isConfirmed()) {
                 onChecksumConfirmed(cut.position, info.checksum());
@@ -289,11 +299,10 @@ public final class CutService {
 
     private void sweepUnconfirmedCuts() {
         rebuildUnconfirmedCuts();
+        shardedRoots.sweepRequests();
         for (CachedCut cut : cache.listCutsInProgress()) {
-            if (cut.localManifest != null) {
-                // The host drops the report of a released cut, which a later request may have retained again.
-                reportChecksum(cut, cut.localManifest);
-            }
+            // The host drops the report of a released cut, which a later request may have retained again.
+            reportResult(cut);
             checkConfirmation(cut);
             evictIfBlocking(cut);
         }
@@ -308,7 +317,7 @@ public final class CutService {
     private void evictIfBlocking(CachedCut cut) {
         if (!deferredRenders.isEmpty()
                 && !cut.isRebuilt
-                && cut.localManifest != null
+                && cut.localResult != null
                 && clock.getMonotonicNs() - cut.renderEndNs >= CONFIRMATION_TIMEOUT_NS) {
             cache.removeCut(
                     cut,

@@ -54,7 +54,7 @@ final class RenderWarmUp {
             return;
         }
         renderer.apply(source)
-                .thenAccept(cut -> cut.getManifest().thenRun(() -> {
+                .thenAccept(cut -> cut.getResult().thenRun(() -> {
                     cut.release();
                     isRendering = false;
                 }));

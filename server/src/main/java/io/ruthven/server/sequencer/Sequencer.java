@@ -15,6 +15,7 @@ import io.ruthven.protocol.wire.Responder;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.Response.LeaderNotice;
+import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.rows.cut.CutSource;
 import io.ruthven.runtime.Clock;
 import io.ruthven.runtime.Connection;
@@ -525,6 +526,11 @@ public final class Sequencer {
         @Override
         public void onCut(CutSource cut) {
             cuts.onCut(cut);
+        }
+
+        @Override
+        public void onCutConfirmed(CutRoot root) {
+            cuts.onCutConfirmed(root);
         }
 
         @Override

@@ -180,16 +180,15 @@ final class Session extends RequestSession {
 
     @Override
     protected void routeRequest(Request request, Responder responder) {
+        if (sequencer.getCutService().tryAnswer(request, responder)) {
+            return;
+        }
         if (request instanceof Request.Read read && read.query() instanceof Query.Sources) {
             Responder filtered =
                     (response, onCopied) -> responder.respond(AccessRules.filterSources(principal, response), onCopied);
             owner.toSequencer.execute(() -> sequencer.answerRead(read, filtered));
         } else if (request instanceof Request.Read read) {
             owner.toSequencer.execute(() -> sequencer.answerRead(read, responder));
-        } else if (request instanceof Request.GetCutPart part) {
-            sequencer.getCutService().getPart(part, responder);
-        } else if (request instanceof Request.GetCutManifest manifest) {
-            sequencer.getCutService().getManifest(manifest, responder);
         } else if (request instanceof Request.SubscribeToLog subscribe) {
             sequencer.getLogFeed().addSubscription(subscribe.afterIndex(), owner.loop, responder);
         } else if (request instanceof Request.SubscribeToFeed subscribe) {

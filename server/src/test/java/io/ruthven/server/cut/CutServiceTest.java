@@ -22,6 +22,19 @@ import io.ruthven.runtime.Clock;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
 import io.ruthven.runtime.nio.NioPlatform;
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.command.HeaderReport;
+import io.ruthven.protocol.cut.CutPart;
+import io.ruthven.protocol.cut.CutPiece;
+import io.ruthven.protocol.cut.CutRoot;
+import io.ruthven.protocol.cut.PieceLayout;
+import io.ruthven.protocol.slice.PieceHash;
+import io.ruthven.protocol.slice.SlicePiece;
+import io.ruthven.protocol.slice.SliceSummary;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.state.catalog.HeaderHashes;
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -45,6 +58,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class CutServiceTest {
     private static final int CHUNK_INDEX = 1;
+    private static final long TERM = 3;
 
     private final Platform platform = new NioPlatform();
     private final EventLoop sequencer = platform.startEventLoop("sequencer", 0);
@@ -55,6 +69,12 @@ class CutServiceTest {
     private final List<Long> rebuiltPositions = new CopyOnWriteArrayList<>();
     private final ManualClockPlatform clock = new ManualClockPlatform();
     private final CutService service = new CutService(1, CutSettings.createSmall(), clock, sequencer, new Host());
+    private final BlockingQueue<HeaderReport> headerReports = new LinkedBlockingQueue<>();
+    private final BlockingQueue<HeaderHashes> auditedHashes = new LinkedBlockingQueue<>();
+    private final Map<Long, HeaderHashes> confirmedHeaders = new ConcurrentHashMap<>();
+    private final Map<Long, CutRoot> roots = new ConcurrentHashMap<>();
+    private volatile int formatVersion = 1;
+    private volatile boolean isSharded;
     private volatile int rowCount = 10_000;
     private volatile CompletableFuture<Boolean> applyBarrier = CompletableFuture.completedFuture(true);
 
@@ -199,8 +219,100 @@ class CutServiceTest {
                 .isEqualTo(2L);
     }
 
+    @Test
+    void piecesOfFormat2StreamEarlyAndTheRootWaitsForConfirmation() throws InterruptedException {
+        formatVersion = 2;
+        applyCut(5);
+        Reply root = sendRequest(new Request.GetCutRoot(5));
+        ChecksumReport report = reports.take();
+        Watermark cut = new Watermark(5, TERM);
+        byte[] layout = sendRequest(new Request.GetPieceLayout(cut, 2)).copyBytes();
+        CutPart part = CutPart.of(sendRequest(new Request.GetPiecePart(cut, 2, 0)).copyBytes());
+        assertThat(root.response).isNotDone();
+        confirmCut(5, report.checksum());
+
+        assertThat(PieceLayout.decode(new ByteReader(layout)).partHashes())
+                .containsExactly(Optional.of(PieceHash.ofDigest(part.digest())));
+        CutRoot decoded = CutRoot.decode(new ByteReader(root.copyBytes()));
+        assertThat(decoded.computeChecksum()).isEqualTo(report.checksum());
+        assertThat(decoded.getRowCount()).isEqualTo(report.rowCount()).isEqualTo(rowCount);
+        assertThat(decoded.getPieceHash(2)).isEqualTo(new CutPiece(List.of(part)).computeHash());
+    }
+
+    @Test
+    void requestOfAnotherFormatTermOrSliceIsRefused() throws InterruptedException {
+        applyAndConfirmCut(1);
+        formatVersion = 2;
+        applyAndConfirmCut(2);
+
+        assertThat(List.of(
+                        new Request.GetCutRoot(1),
+                        new Request.GetPieceLayout(new Watermark(1, 0), 0),
+                        new Request.GetPiecePart(new Watermark(1, TERM), 0, 0),
+                        new GetCutManifest(2),
+                        new GetCutPart(2, 0)))
+                .allMatch(request -> sendRequest(request).getErrorCode() == ErrorCode.FAILED_PRECONDITION);
+        assertThat(sendRequest(new Request.GetPiecePart(new Watermark(2, TERM + 1), 0, 0))
+                        .getErrorCode())
+                .isEqualTo(ErrorCode.HISTORY_CONFLICT);
+        assertThat(sendRequest(new Request.GetPieceLayout(new Watermark(2, TERM), 3))
+                        .getErrorCode())
+                .isEqualTo(ErrorCode.NOT_ASSIGNED);
+    }
+
+    @Test
+    void shardedRootComesFromTheLogAndIsComparedWithTheLocalPieces() throws InterruptedException {
+        formatVersion = 2;
+        isSharded = true;
+        applyCut(5);
+        Reply reply = sendRequest(new Request.GetCutRoot(5));
+        HeaderReport report = headerReports.take();
+        assertThat(sendRequest(new Request.GetPieceLayout(new Watermark(5, 0), 2))
+                        .getErrorCode())
+                .isEqualTo(ErrorCode.NOT_ASSIGNED);
+        assertThat(reply.response).isNotDone();
+
+        CutRoot root = new CutRoot(
+                5,
+                report.headerHash(),
+                report.referenceHash(),
+                List.of(new SlicePiece(0, new PieceHash(1, 2, 3, 4), new SliceSummary(5, 6, 7))));
+        runOnSequencer(() -> {
+            roots.put(5L, root);
+            service.onCutConfirmed(root);
+        });
+
+        assertThat(reply.copyBytes()).isEqualTo(root.toChecksummedBytes());
+        assertThat(sendRequest(new Request.GetCutRoot(5)).copyBytes()).isEqualTo(root.toChecksummedBytes());
+        assertThat(auditedHashes.take()).isEqualTo(HeaderHashes.of(report));
+        assertThat(reports).isEmpty();
+    }
+
+    @Test
+    void shardedCutsThatWaitForSlicesBlockNoRenderAndTheirRootTimesOut() throws InterruptedException {
+        formatVersion = 2;
+        isSharded = true;
+        int cutCount = CutSettings.createSmall().maxCutsInProgress();
+        for (long position = 1; position <= cutCount; position++) {
+            applyCut(position);
+        }
+        Reply root = sendRequest(new Request.GetCutRoot(1));
+        for (int count = 0; count < cutCount; count++) {
+            HeaderReport report = headerReports.take();
+            confirmedHeaders.put(report.position(), HeaderHashes.of(report));
+        }
+        auditedHashes.take();
+
+        assertThat(CompletableFuture.supplyAsync(service::isSaturated, sequencer)
+                        .join())
+                .isFalse();
+        assertThat(root.response).isNotDone();
+        clock.nowNs = TimeUnit.SECONDS.toNanos(10);
+        assertThat(root.getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
     private void applyCut(long position) {
-        CutInfo info = new CutInfo(position, new UUID(1, 2), "request", 0, 1, "", null, 0, "");
+        CutInfo info = new CutInfo(position, new UUID(1, 2), "request", 0, formatVersion, "", null, 0, "");
         runOnSequencer(() -> {
             catalog.put(position, info);
             service.onCut(createSource(info));
@@ -224,14 +336,16 @@ class CutServiceTest {
     }
 
     private Reply requestPart(long position, int index) {
-        Reply reply = new Reply();
-        service.getPart(new GetCutPart(position, index), reply);
-        return reply;
+        return sendRequest(new GetCutPart(position, index));
     }
 
     private Reply requestManifest(long position) {
+        return sendRequest(new GetCutManifest(position));
+    }
+
+    private Reply sendRequest(Request request) {
         Reply reply = new Reply();
-        service.getManifest(new GetCutManifest(position), reply);
+        assertThat(service.tryAnswer(request, reply)).isTrue();
         return reply;
     }
 
@@ -241,7 +355,7 @@ class CutServiceTest {
         for (int instrumentId = 1; instrumentId <= rowCount; instrumentId++) {
             store.addDelta(1, instrumentId, 1, info.position(), 0, instrumentId);
         }
-        return new CutSource(info, 0, List.of(), List.of(), List.of(), null, store.takeSnapshot());
+        return new CutSource(info, 0, List.of(), List.of(), List.of(), null, store.takeSnapshot(), List::of, isSharded);
     }
 
     private final class ManualClockPlatform implements Platform, Clock {
@@ -315,6 +429,40 @@ class CutServiceTest {
         @Override
         public boolean isLeader() {
             return true;
+        }
+
+        @Override
+        public boolean isSharded() {
+            return isSharded;
+        }
+
+        @Override
+        public CompletionStage<Void> awaitWatermark(Watermark watermark) {
+            return watermark.term() == TERM
+                    ? CompletableFuture.completedFuture(null)
+                    : CompletableFuture.failedFuture(new RequestFailedException(ErrorCode.HISTORY_CONFLICT, "term"));
+        }
+
+        @Override
+        public CompletionStage<Optional<CutRoot>> findRoot(long position) {
+            return findCut(position).thenApply(cut -> Optional.ofNullable(roots.get(position)));
+        }
+
+        @Override
+        public CompletionStage<Optional<HeaderHashes>> findConfirmedHeader(long position) {
+            return findCut(position).thenApply(cut -> Optional.ofNullable(confirmedHeaders.get(position)));
+        }
+
+        @Override
+        public void reportHeader(HeaderReport report) {
+            if (reportedPositions.add(report.position())) {
+                headerReports.add(report);
+            }
+        }
+
+        @Override
+        public void auditHeader(HeaderReport own, HeaderHashes confirmed) {
+            auditedHashes.add(confirmed);
         }
 
         @Override

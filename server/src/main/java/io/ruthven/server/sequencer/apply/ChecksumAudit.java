@@ -6,7 +6,12 @@ import io.ruthven.protocol.command.DescribeCut;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.storage.file.CorruptFileException;
 import java.util.LinkedHashSet;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.HeaderReport;
+import io.ruthven.state.catalog.HeaderHashes;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +26,7 @@ public final class ChecksumAudit {
     private final EventLoop loop;
     private final LongConsumer checkpointListener;
     private final Set<ChecksumReport> unconfirmed = new LinkedHashSet<>();
+    private final Set<HeaderReport> unconfirmedHeaders = new LinkedHashSet<>();
 
     /** {@code checkpointListener} receives the position of each checkpoint of this replica that the log confirms. */
     public ChecksumAudit(ReplicatedLog raft, Applier applier, EventLoop loop, LongConsumer checkpointListener) {
@@ -33,7 +39,28 @@ public final class ChecksumAudit {
     /** {@code description} is logged with the report of a past cut. */
     public void reportChecksum(ChecksumReport own, @Nullable DescribeCut description) {
         if (unconfirmed.add(own)) {
-            proposeUntilConfirmed(own, description, FIRST_RETRY_DELAY_NS);
+            proposeWhileNeeded(
+                    () -> {
+                        compareWithLog(own);
+                        return unconfirmed.contains(own);
+                    },
+                    () -> description != null && applier.getState().getCuts().isRecentPastCut(own.position())
+                            ? new Command[] {description, own}
+                            : new Command[] {own},
+                    FIRST_RETRY_DELAY_NS);
+        }
+    }
+
+    /** The caller compares {@code own} with the confirmed hashes, which may have to be read from the history. */
+    public void reportHeader(HeaderReport own) {
+        if (unconfirmedHeaders.add(own)) {
+            proposeWhileNeeded(() -> keepIfUnconfirmed(own), () -> new Command[] {own}, FIRST_RETRY_DELAY_NS);
+        }
+    }
+
+    public static void compareHeader(HeaderReport own, HeaderHashes confirmed) {
+        if (!HeaderHashes.of(own).equals(confirmed)) {
+            throw new DivergenceException(own, confirmed);
         }
     }
 
@@ -42,20 +69,27 @@ public final class ChecksumAudit {
     }
 
     /** A leader change can lose a forwarded proposal. */
-    private void proposeUntilConfirmed(ChecksumReport own, @Nullable DescribeCut description, long retryDelayNs) {
-        compareWithLog(own);
-        if (!unconfirmed.contains(own)) {
+    private void proposeWhileNeeded(BooleanSupplier isNeeded, Supplier<Command[]> commands, long retryDelayNs) {
+        if (!isNeeded.getAsBoolean()) {
             return;
         }
         if (raft.isServing()) {
-            raft.forwardProposal(
-                    description != null && applier.getState().getCuts().isRecentPastCut(own.position())
-                            ? EntryPayload.encodeInternal(description, own)
-                            : EntryPayload.encodeInternal(own));
+            raft.forwardProposal(EntryPayload.encodeInternal(commands.get()));
         }
         loop.schedule(
                 retryDelayNs,
-                () -> proposeUntilConfirmed(own, description, Math.min(2 * retryDelayNs, MAX_RETRY_DELAY_NS)));
+                () -> proposeWhileNeeded(isNeeded, commands, Math.min(2 * retryDelayNs, MAX_RETRY_DELAY_NS)));
+    }
+
+    private boolean keepIfUnconfirmed(HeaderReport own) {
+        boolean isUnconfirmed = !applier.isLoaded()
+                || applier.getState().getPosition() < own.position()
+                || (applier.getState().getCuts().isUnconfirmed(own.position())
+                        && applier.getState().findConfirmedHeader(own.position()) == null);
+        if (!isUnconfirmed) {
+            unconfirmedHeaders.remove(own);
+        }
+        return isUnconfirmed;
     }
 
     private void compareWithLog(ChecksumReport own) {

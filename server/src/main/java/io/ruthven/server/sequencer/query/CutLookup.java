@@ -21,7 +21,12 @@ import io.ruthven.state.catalog.CutCatalog;
 import io.ruthven.state.catalog.ReferenceCatalog;
 import io.ruthven.storage.file.CorruptFileException;
 import java.util.Collection;
+import io.ruthven.protocol.command.HeaderReport;
+import io.ruthven.protocol.cut.CutRoot;
+import io.ruthven.state.catalog.HeaderHashes;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -44,6 +49,42 @@ public record CutLookup(
     }
 
     @Override
+    public boolean isSharded() {
+        return applier.isLoaded() && applier.getState().isSharded();
+    }
+
+    @Override
+    public CompletionStage<Void> awaitWatermark(Watermark watermark) {
+        return queryState(new ReadBarrier(watermark, false), applied -> applied.complete(null));
+    }
+
+    @Override
+    public CompletionStage<Optional<CutRoot>> findRoot(long position) {
+        return findCut(position)
+                .thenComposeAsync(
+                        cut -> cut.isConfirmed()
+                                ? readRoot(position)
+                                : CompletableFuture.completedFuture(Optional.empty()),
+                        sequencer);
+    }
+
+    private CompletionStage<Optional<CutRoot>> readRoot(long position) {
+        if (!raft.isServing()) {
+            throw new RequestFailedException(ErrorCode.UNAVAILABLE, "the replica has stopped serving");
+        }
+        return applier.getState().findCutRoot(position, workers);
+    }
+
+    @Override
+    public CompletionStage<Optional<HeaderHashes>> findConfirmedHeader(long position) {
+        HeaderHashes confirmed = applier.isLoaded() ? applier.getState().findConfirmedHeader(position) : null;
+        return confirmed != null
+                ? CompletableFuture.completedFuture(Optional.of(confirmed))
+                : findRoot(position)
+                        .thenApply(root -> root.map(found -> new HeaderHashes(found.headerHash(), found.referenceHash())));
+    }
+
+    @Override
     public CompletionStage<CutInfo> findCut(long position) {
         // A later command, which this replica may not have applied yet, can retain the position as a past cut.
         return findCut(position, false)
@@ -57,13 +98,18 @@ public record CutLookup(
     }
 
     private CompletionStage<CutInfo> findCut(long position, boolean needsReadIndex) {
-        CompletableFuture<CutInfo> cut = new CompletableFuture<>();
+        return queryState(
+                new ReadBarrier(new Watermark(position, 0), needsReadIndex), cut -> completeFromCatalog(position, cut));
+    }
+
+    private <T> CompletionStage<T> queryState(ReadBarrier barrier, Consumer<CompletableFuture<T>> query) {
+        CompletableFuture<T> result = new CompletableFuture<>();
         barriers.runAfter(
-                new ReadBarrier(new Watermark(position, 0), needsReadIndex),
+                barrier,
                 ErrorCode.CUT_NOT_FOUND,
-                () -> completeFromCatalog(position, cut),
-                failure -> cut.completeExceptionally(new RequestFailedException(failure.code(), failure.message())));
-        return cut;
+                () -> query.accept(result),
+                failure -> result.completeExceptionally(new RequestFailedException(failure.code(), failure.message())));
+        return result;
     }
 
     @Override
@@ -78,34 +124,30 @@ public record CutLookup(
 
     @Override
     public @Nullable CutSource captureState(long minPosition) {
-        if (!raft.isServing() || applier.getState().getPosition() < minPosition) {
-            return null;
-        }
-        StateMachine state = applier.getState();
-        ReferenceCatalog reference = state.getReferenceData();
-        String marksVersion = state.getMarks().resolveName("");
-        return new CutSource(
-                new CutInfo(
-                        state.getPosition(),
-                        new UUID(0, 0),
-                        "",
-                        0,
-                        CreateCut.FORMAT_VERSION,
-                        marksVersion,
-                        null,
-                        0,
-                        ""),
-                0,
-                state.getSourceStatistics(),
-                reference.getInstruments(),
-                reference.getAccounts(),
-                state.getMarks().findCutMarks(marksVersion, reference),
-                state.getPositions().takeSnapshot());
+        return raft.isServing() && applier.getState().getPosition() >= minPosition
+                ? applier.getState().captureUnloggedCut()
+                : null;
     }
 
     @Override
     public Collection<CutInfo> listUnconfirmedCuts() {
-        return raft.isServing() ? applier.getState().getCuts().getUnconfirmedCuts() : List.of();
+        if (!raft.isServing()) {
+            return List.of();
+        }
+        StateMachine state = applier.getState();
+        return state.getCuts().getUnconfirmedCuts().stream()
+                .filter(cut -> state.findConfirmedHeader(cut.position()) == null)
+                .toList();
+    }
+
+    @Override
+    public void reportHeader(HeaderReport report) {
+        audit.reportHeader(report);
+    }
+
+    @Override
+    public void auditHeader(HeaderReport own, HeaderHashes confirmed) {
+        ChecksumAudit.compareHeader(own, confirmed);
     }
 
     @Override
