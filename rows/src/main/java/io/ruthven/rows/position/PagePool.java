@@ -4,6 +4,8 @@ import io.ruthven.protocol.Slabs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Allocates the pages of one shard and recycles them once no snapshot can see them, so copy-on-write creates no garbage.
@@ -16,6 +18,9 @@ final class PagePool {
 
     /** Slabs grow by a factor of 4 from one page, so this many hold 85 pages. */
     private static final int SMALL_SLAB_COUNT = 4;
+
+    /** One step of {@link #releaseFreeSlabs} copies at most this many slabs, which takes about 10 ms. */
+    private static final int MAX_RELEASED_SLAB_COUNT = 8;
 
     /** Keeps the pages of one snapshot from being recycled. */
     static final class Pin {
@@ -45,7 +50,7 @@ final class PagePool {
         return slabs[Page.getSlabIndex(pageId)];
     }
 
-    /** Returns the current slabs. Growth replaces the array, so a snapshot may keep it. */
+    /** Returns the current slabs. A change replaces the array, so a snapshot may keep it. */
     byte[][] getSlabs() {
         return slabs;
     }
@@ -119,6 +124,32 @@ final class PagePool {
             }
         }
         newestPinnedEpoch = pins.isEmpty() ? 0 : pins.get(pins.size() - 1).epoch;
+    }
+
+    /**
+     * Gives the last slabs to the collector, as far as the free pages of the others can hold their rows and one slab
+     * more. Does nothing while a snapshot is open.
+     *
+     * @param pageVisitor replaces the ID of each page of the live table with the result of its argument
+     */
+    void releaseFreeSlabs(Consumer<IntUnaryOperator> pageVisitor) {
+        int releasedCount = Math.min(MAX_RELEASED_SLAB_COUNT, freePages.size / MAX_PAGES_PER_SLAB - 1);
+        if (hasPins() || releasedCount <= 0) {
+            return;
+        }
+        int keptCount = slabs.length - releasedCount;
+        // The lowest free pages are taken first, so that a later step need not move a page again.
+        int firstReleasedId = Page.getId(keptCount, 0);
+        long[] keptIds = Arrays.stream(freePages.values, 0, freePages.size)
+                .filter(pageId -> pageId < firstReleasedId)
+                .sorted()
+                .toArray();
+        freePages.size = 0;
+        for (int index = keptIds.length - 1; index >= 0; index--) {
+            freePages.push(keptIds[index]);
+        }
+        pageVisitor.accept(pageId -> pageId < firstReleasedId ? pageId : copyPage(pageId));
+        slabs = Arrays.copyOf(slabs, keptCount);
     }
 
     private void addSlab() {

@@ -94,6 +94,16 @@ public final class PositionStore {
         }
     }
 
+    /**
+     * Returns to the heap some of the free pages that closed snapshots or removed rows have left. It takes constant time
+     * here and at most about 10 ms on a worker, so the caller repeats it while memory is low.
+     */
+    public void releaseFreeSlabs() {
+        for (Shard shard : shards) {
+            shard.releaseFreeSlabs();
+        }
+    }
+
     /** Removes every row and keeps the memory for new ones. Open snapshots stay valid. Drains every shard. */
     public void removeAllRows() {
         for (Shard shard : shards) {

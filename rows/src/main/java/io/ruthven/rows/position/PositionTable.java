@@ -351,6 +351,17 @@ final class PositionTable {
         return Objects.requireNonNull(instrumentIndex, "the table has no instrument index");
     }
 
+    /** Does one step of {@link PagePool#releaseFreeSlabs}. */
+    void releaseFreeSlabs() {
+        pool.releaseFreeSlabs(relocator -> {
+            for (PageDirectory directory : Arrays.copyOf(directories, directoryCount)) {
+                for (int index = 0; index < directory.pageCount; index++) {
+                    directory.pageIds[index] = relocator.applyAsInt(directory.pageIds[index]);
+                }
+            }
+        });
+    }
+
     ShardSnapshot takeSnapshot() {
         long[] pageBounds = new long[pageCount];
         int[] pageIds = new int[pageCount];

@@ -95,6 +95,13 @@ final class Shard {
         scheduleWorker();
     }
 
+    /** Queues a step of {@link PositionTable#releaseFreeSlabs}, unless the consumer is still busy with a marker. */
+    void releaseFreeSlabs() {
+        if (markers.isEmpty()) {
+            submitMarker(PositionTable::releaseFreeSlabs);
+        }
+    }
+
     /** Drains the queue on the calling sequencer thread and evaluates {@code query}. */
     <T> T queryNow(Function<PositionTable, T> query) {
         publishedCount = producedCount;

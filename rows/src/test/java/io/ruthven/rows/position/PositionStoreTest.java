@@ -26,6 +26,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -264,6 +265,41 @@ class PositionStoreTest {
 
         assertThat(slabCounts.subList(2, 100)).containsOnly(slabCounts.get(2));
         assertThat(copyAllRows(oldest)).extracting(Row::quantity).containsOnly(1L);
+    }
+
+    @Test
+    void slabsOfClosedSnapshotsAreReleasedAndTheRowsRemain() {
+        PositionTable table = new PositionTable(new InstrumentIndex());
+        int rowCount = 300_000;
+        IntConsumer updateRows = step -> {
+            for (int instrumentId = 1; instrumentId <= rowCount; instrumentId += step) {
+                table.addDeltas(new long[] {RowKey.pack(1, instrumentId), 1, step == 1 ? instrumentId : 0, 0, 0}, 0, 1);
+            }
+        };
+        updateRows.accept(1);
+        int slabCount = table.getPool().getSlabs().length;
+        List<PositionSnapshot> snapshots = new ArrayList<>();
+        for (int count = 0; count < 5; count++) {
+            snapshots.add(new PositionSnapshot(new ShardSnapshot[] {table.takeSnapshot()}));
+            updateRows.accept(100);
+        }
+        snapshots.subList(1, 5).forEach(PositionSnapshot::close);
+        table.getPool().reclaimPages();
+        table.releaseFreeSlabs();
+        List<Row> expectedRows = copyAllRows(snapshots.get(0));
+        assertThat(table.getPool().getSlabs().length).isGreaterThan(slabCount + 9);
+
+        snapshots.get(0).close();
+        table.getPool().reclaimPages();
+        for (int count = 0; count < 5; count++) {
+            table.releaseFreeSlabs();
+        }
+
+        assertThat(table.getPool().getSlabs().length).isLessThanOrEqualTo(slabCount + 2);
+        PositionSnapshot compacted = new PositionSnapshot(new ShardSnapshot[] {table.takeSnapshot()});
+        updateRows.accept(1);
+        assertThat(copyAllRows(compacted)).hasSize(rowCount).isEqualTo(expectedRows);
+        assertThat(table.findBalance(RowKey.pack(1, rowCount))).isEqualTo(new Balance(2L * rowCount, 0, 0, 1, 0));
     }
 
     @Test
