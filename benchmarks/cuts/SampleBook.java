@@ -48,9 +48,13 @@ final class SampleBook {
 
     RowBatch generateDeltas(KeyPattern pattern, int count) {
         FillCursor fill = new FillCursor(new FillSource(book, LocalDate.EPOCH, 1, pattern, IdFormat.COUNTER));
+        return generateDeltas(book, fill, 0, count);
+    }
+
+    static RowBatch generateDeltas(Book book, FillCursor fill, int firstSequence, int count) {
         long priceFactor = Decimals.getPowerOfTen(Instrument.DEFAULT_PRICE_SCALE - Book.PRICE_SCALE);
         RowBatch deltas = new RowBatch(count);
-        for (int sequence = 0; sequence < count; sequence++) {
+        for (int sequence = firstSequence; sequence < firstSequence + count; sequence++) {
             fill.moveTo(sequence);
             long unitCost = fill.getPrice() * priceFactor * book.getMultiplier(book.getInstrumentIndex(fill.getRow()));
             long quantity = fill.getQuantity();
