@@ -328,9 +328,9 @@ public final class StateMachine {
         return reports == null ? null : reports.findConfirmedHeader();
     }
 
-    /** Returns the applied state as a cut of the newest active format, without changing or logging anything. */
+    /** Returns the applied state as a cut of the clients' default format, without changing or logging anything. */
     public CutSource captureUnloggedCut() {
-        int formatVersion = log.hasFeature(Feature.CUT_FORMAT_2) ? CutRoot.FORMAT_VERSION : CreateCut.FORMAT_VERSION;
+        int formatVersion = isSharded() ? CutRoot.FORMAT_VERSION : CreateCut.FORMAT_VERSION;
         String marksVersion = catalogs.getMarks().resolveName("");
         return state.createCutSource(
                 new CutInfo(getPosition(), new UUID(0, 0), "", 0, formatVersion, marksVersion, null, 0, ""));

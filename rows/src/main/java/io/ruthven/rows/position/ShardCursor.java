@@ -8,6 +8,7 @@ import java.nio.LongBuffer;
 /** Iterates over a {@link ShardSnapshot} in runs. A run is the adjacent rows of one account in one page. */
 final class ShardCursor {
     private static final long END_ACCOUNT_ID = Long.MAX_VALUE;
+    private static final int PREFETCH_PAGE_COUNT = 2;
 
     private final ShardSnapshot snapshot;
     private int pageIndex;
@@ -80,7 +81,7 @@ final class ShardCursor {
 
     private void openPage(int index) {
         if (index >= prefetchEnd) {
-            prefetchEnd = snapshot.prefetchPages(index);
+            prefetchEnd = snapshot.prefetchPages(index, PREFETCH_PAGE_COUNT);
         }
         pageIndex = index;
         slab = snapshot.getSlab(index);

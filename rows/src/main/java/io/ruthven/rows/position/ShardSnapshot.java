@@ -14,7 +14,7 @@ import java.util.Arrays;
  */
 record ShardSnapshot(
         byte[][] slabs, long[] lowerBounds, int[] pageIds, int[] rowOffsets, SliceSummary summary, PagePool.Pin pin) {
-    private static final int PREFETCH_PAGE_COUNT = 2;
+    private static final int PREFETCH_PAGE_COUNT = 8;
 
     int getRowCount() {
         return rowOffsets[pageIds.length];
@@ -48,7 +48,7 @@ record ShardSnapshot(
         int prefetchEnd = 0;
         for (int row = firstRow; row < firstRow + count; row = rowOffsets[++pageIndex]) {
             if (pageIndex >= prefetchEnd) {
-                prefetchEnd = prefetchPages(pageIndex);
+                prefetchEnd = prefetchPages(pageIndex, PREFETCH_PAGE_COUNT);
             }
             byte[] slab = getSlab(pageIndex);
             int base = getBase(pageIndex);
@@ -64,9 +64,9 @@ record ShardSnapshot(
         }
     }
 
-    /** Prefetches the encoded rows of some pages from {@code firstIndex}, and returns the index after the last. */
-    int prefetchPages(int firstIndex) {
-        int endIndex = Math.min(firstIndex + PREFETCH_PAGE_COUNT, pageIds.length);
+    /** Prefetches the encoded rows of up to {@code pageCount} pages from {@code firstIndex}, and returns the index after the last. */
+    int prefetchPages(int firstIndex, int pageCount) {
+        int endIndex = Math.min(firstIndex + pageCount, pageIds.length);
         for (int index = firstIndex; index < endIndex; index++) {
             Prefetch.keepLoads(Page.touchEncodedRows(getSlab(index), getBase(index), countPageRows(index)));
         }
