@@ -17,8 +17,8 @@ public final class CutManifest {
     /** The length of the fixed fields, which determine the length of the manifest. */
     static final int PREFIX_BYTES = 32;
 
-    /** Keeps the manifest within one frame, and allows for over 400 million rows. */
-    private static final int MAX_PART_COUNT = 29_000;
+    /** Keeps the manifest within one frame. With 10 rows per account, it allows for about 256 million rows. */
+    public static final int MAX_PART_COUNT = 29_000;
 
     static final byte[] MAGIC = "RUTHVCUT".getBytes(StandardCharsets.US_ASCII);
     private static final int POSITION_OFFSET = 16;

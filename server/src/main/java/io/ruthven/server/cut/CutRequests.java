@@ -2,7 +2,10 @@ package io.ruthven.server.cut;
 
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.cut.CutHeader;
+import io.ruthven.protocol.cut.CutManifest;
 import io.ruthven.protocol.cut.CutRoot;
+import io.ruthven.protocol.cut.CutSection;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.RequestFailedException;
@@ -70,7 +73,9 @@ final class CutRequests {
         if (host.isSharded()) {
             return shardedRoots.awaitRoot(info.position()).thenApply(CutRoot::toChecksummedBytes);
         }
-        return requestStage(info.position(), cached -> cached.confirmedResult).thenApply(result -> {
+        return findPieces(info.position(), formatVersion)
+                .thenCompose(unused -> requestStage(info.position(), cached -> cached.confirmedResult))
+                .thenApply(result -> {
             if (result instanceof RenderResult.WholeCut whole) {
                 return whole.description();
             }
@@ -98,6 +103,9 @@ final class CutRequests {
     private CompletionStage<List<RenderedPiece>> findPieces(long position, int formatVersion) {
         return this.<RenderedCut>requestStage(position, cached -> cached.rendered).thenApply(cut -> {
             checkFormat(position, cut.getFormatVersion(), formatVersion);
+            if (formatVersion == CreateCut.FORMAT_VERSION) {
+                checkPartCount(cut.getHeader());
+            }
             return cut.getPieces();
         });
     }
@@ -108,6 +116,18 @@ final class CutRequests {
                     ErrorCode.FAILED_PRECONDITION,
                     "cut " + position + " has format " + formatVersion + ", but the request is for format "
                             + requestedVersion);
+        }
+    }
+
+    /** The code is not {@code FAILED_PRECONDITION}, with which a client would ask for this position in format 2. */
+    private static void checkPartCount(CutHeader header) {
+        if (header.getPartCount() > CutManifest.MAX_PART_COUNT) {
+            throw new RequestFailedException(
+                    ErrorCode.MALFORMED_REQUEST,
+                    "cut " + header.position() + " has " + header.getEntryCount(CutSection.ROWS) + " rows and "
+                            + header.getEntryCount(CutSection.ACCOUNTS) + " accounts in " + header.getPartCount()
+                            + " parts, but format 1 holds at most " + CutManifest.MAX_PART_COUNT
+                            + "; take a new cut in format 2 (--cut-format 2)");
         }
     }
 

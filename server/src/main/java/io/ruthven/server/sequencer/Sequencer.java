@@ -320,6 +320,9 @@ public final class Sequencer {
                 admission.advanceWaits(environment.settings().raft().getTickIntervalNs()),
                 internalCommands);
         nextCutBytes = applier.isLoaded() ? applier.getState().getPositions().getEncodedBytes() : 0;
+        if (isMemoryLow && applier.isLoaded()) {
+            applier.getState().getPositions().releaseFreeSlabs();
+        }
         activity = new ReplicaActivity(
                 raft.isServing(),
                 raft.isLeader(),

@@ -36,7 +36,11 @@ import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.state.catalog.HeaderHashes;
 import java.util.Optional;
 import java.util.ArrayList;
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.cut.CutManifest;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.concurrent.CancellationException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -309,6 +313,31 @@ class CutServiceTest {
         assertThat(root.response).isNotDone();
         clock.nowNs = TimeUnit.SECONDS.toNanos(10);
         assertThat(root.getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void cutTooLargeForFormat1IsRefusedAtOnceAndNamesFormat2() {
+        CutInfo info = new CutInfo(5, new UUID(1, 2), "request", 0, 1, "", null, 0, "");
+        catalog.put(5L, info);
+        List<Account> accounts = Collections.nCopies(2000 * CutManifest.MAX_PART_COUNT, new Account(1, "a", ""));
+        CutRenderer headerRenderer = new CutRenderer(Runnable::run, 1, new PartPool(0), () -> {
+            throw new CancellationException("the test needs no further part");
+        });
+        CachedCut cut = new CachedCut(5);
+        headerRenderer
+                .renderCut(new CutSource(
+                        info, 0, List.of(), List.of(), accounts, null, createSource(info).positions()))
+                .thenAccept(cut.rendered::complete);
+        Host host = new Host();
+        CutRequests requests = new CutRequests(host, sequencer, new ShardedRoots(host, clock, sequencer), at -> cut);
+
+        for (Request request : List.of(new GetCutPart(5, 0), new GetCutManifest(5))) {
+            Reply reply = new Reply();
+            requests.tryAnswer(request, reply);
+
+            assertThat(reply.getErrorCode().isRetryable()).isFalse();
+            assertThat(((Response.Failure) reply.response.join()).message()).contains("29002 parts", "format 2");
+        }
     }
 
     private void applyCut(long position) {
