@@ -73,7 +73,9 @@ final class SliceBenchmark {
         List<String> stages = new ArrayList<>();
         stages.add(measureStage("fills", FILLS_PER_CUT, () -> applyDeltas(deltas)));
         stages.add(measureStage(
-                "snapshot", rowCount, () -> Arrays.stream(slices).forEach(slice -> snapshots.add(slice.takeSnapshot()))));
+                "snapshot",
+                rowCount,
+                () -> Arrays.stream(slices).forEach(slice -> snapshots.add(slice.takeSnapshot()))));
         stages.add(measureStage("fills with copies", FILLS_PER_CUT, () -> applyDeltas(deltas)));
         stages.add(measureStage(
                 "render", rowCount, () -> snapshots.forEach(snapshot -> pieces.add(renderer.renderSlice(snapshot)))));
@@ -81,7 +83,8 @@ final class SliceBenchmark {
         for (int index = 0; index < pieces.size(); index++) {
             List<CutPart> parts =
                     pieces.get(index).getContents().toCompletableFuture().join().parts();
-            rowParts.addAll(parts.subList(snapshots.get(index).accounts().getParts().size(), parts.size()));
+            rowParts.addAll(
+                    parts.subList(snapshots.get(index).accounts().getParts().size(), parts.size()));
         }
         stages.add(measureStage("limit", rowCount, () -> copyAndHash(rowParts)));
         long byteCount = rowParts.stream().mapToLong(CutPart::length).sum();
@@ -121,7 +124,8 @@ final class SliceBenchmark {
         for (int row = 0; row < deltas.getRowCount(); row++) {
             long key = deltas.getKey(row);
             getSlice(RowKey.getAccountId(key))
-                    .addDelta(key, 1, 9 * 256, deltas.getQuantity(row), deltas.getCashHigh(row), deltas.getCashLow(row));
+                    .addDelta(
+                            key, 1, 9 * 256, deltas.getQuantity(row), deltas.getCashHigh(row), deltas.getCashLow(row));
         }
     }
 

@@ -1,20 +1,11 @@
 package io.ruthven.server;
 
-import static io.ruthven.server.InProcessCluster.TRADE_DATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.command.Account;
-import io.ruthven.protocol.command.CloseDates;
-import io.ruthven.protocol.command.FillId;
-import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.PutAccount;
-import io.ruthven.protocol.command.PutInstrument;
-import io.ruthven.protocol.command.Retirement;
-import io.ruthven.protocol.command.Reversal;
-import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutRoot;
-import io.ruthven.protocol.cut.SplitEntry;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Watermark;

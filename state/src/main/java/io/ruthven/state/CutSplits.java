@@ -19,7 +19,8 @@ final class CutSplits {
         Stream<SplitEntry> live = reference.getActions().getAllSplits().stream().map(split -> toEntry(split, ""));
         Stream<SplitEntry> retired = reference.getActions().getRemovedSplits().stream()
                 .filter(split -> reference.isRetired(split.action().instrumentId()))
-                .flatMap(split -> RetiredSplit.findSymbol(split.action()).map(symbol -> toEntry(split, symbol)).stream());
+                .flatMap(split ->
+                        RetiredSplit.findSymbol(split.action()).map(symbol -> toEntry(split, symbol)).stream());
         return Stream.concat(live, retired)
                 .sorted(Comparator.comparingInt(SplitEntry::instrumentId).thenComparingLong(SplitEntry::position))
                 .toList();

@@ -7,12 +7,12 @@ import static io.ruthven.state.Commands.createBackOfficeId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.Expiry;
 import io.ruthven.protocol.command.Retirement;
 import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.cut.SplitEntry;
-import io.ruthven.protocol.command.Expiry;
 import java.math.BigDecimal;
 import org.junit.jupiter.api.Test;
 

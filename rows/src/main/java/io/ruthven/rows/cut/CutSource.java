@@ -5,16 +5,16 @@ import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.MarksVersion;
 import io.ruthven.protocol.command.SourceStatistics;
+import io.ruthven.protocol.cut.CutHeader;
+import io.ruthven.protocol.cut.CutSection;
+import io.ruthven.protocol.cut.SplitEntry;
 import io.ruthven.rows.position.PositionSnapshot;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Supplier;
-import io.ruthven.protocol.cut.CutHeader;
-import io.ruthven.protocol.cut.CutSection;
-import io.ruthven.protocol.cut.SplitEntry;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -57,7 +57,8 @@ final class Format1Planner {
         parts.addAll(exchangeRates.planParts(
                 version.exchangeRates(), version.exchangeRates().size(), job));
         RenderedPiece piece = renderer.planRows(job, parts, rows, expediter);
-        CompletionStage<CutManifest> manifest = piece.getContents().thenApply(all -> CutManifest.of(header, all.parts()));
+        CompletionStage<CutManifest> manifest =
+                piece.getContents().thenApply(all -> CutManifest.of(header, all.parts()));
         return new RenderedCut(
                 CreateCut.FORMAT_VERSION,
                 header,

@@ -42,7 +42,8 @@ final class Format2Planner {
 
         MarksVersion marks = source.getMarksOrEmpty();
         IdSection markSection = sections.encodeMarks(marks);
-        List<CompletableFuture<CutPart>> referenceParts = job.addParts(sections.encodeInstruments(source.instruments()));
+        List<CompletableFuture<CutPart>> referenceParts =
+                job.addParts(sections.encodeInstruments(source.instruments()));
         referenceParts.addAll(job.addParts(markSection));
         addCompleted(
                 referenceParts,

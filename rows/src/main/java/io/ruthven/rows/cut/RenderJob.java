@@ -61,7 +61,8 @@ final class RenderJob {
     /** Completes with all results after the last. */
     static <T> CompletableFuture<List<T>> joinAll(List<CompletableFuture<T>> futures) {
         return CompletableFuture.allOf(futures.toArray(new CompletableFuture<?>[0]))
-                .thenApply(unused -> futures.stream().map(CompletableFuture::join).toList());
+                .thenApply(
+                        unused -> futures.stream().map(CompletableFuture::join).toList());
     }
 
     int getTaskCount() {

@@ -101,7 +101,8 @@ class Format2RenderTest {
 
     @Test
     void shardedCutHasTheFirstTwoPiecesAndLeavesNoSnapshotOpen() {
-        List<RenderedPiece> wholePieces = join(renderer.renderCut(createSource(false))).getPieces();
+        List<RenderedPiece> wholePieces =
+                join(renderer.renderCut(createSource(false))).getPieces();
         CutSource source = createSource(true);
 
         RenderedCut sharded = join(renderer.renderCut(source));

@@ -78,7 +78,8 @@ final class CutCache {
                 .mapToLong(candidate -> candidate.cut.getByteCount())
                 .sum();
         for (Candidate candidate : candidates) {
-            boolean isIdle = candidate.cut.hasRows() && candidate.idleNs > IDLE_TIMEOUT_NS && byteCount > IDLE_RETAINED_BYTES;
+            boolean isIdle =
+                    candidate.cut.hasRows() && candidate.idleNs > IDLE_TIMEOUT_NS && byteCount > IDLE_RETAINED_BYTES;
             if (isIdle
                     || cutCount >= settings.maxCachedCuts()
                     || byteCount + reservedBytes > settings.maxCacheBytes()) {

@@ -2,12 +2,12 @@ package io.ruthven.server.cut;
 
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CutInfo;
-import io.ruthven.protocol.cut.CutHeader;
-import io.ruthven.protocol.wire.RequestFailedException;
-import io.ruthven.rows.cut.CutSource;
 import io.ruthven.protocol.command.HeaderReport;
+import io.ruthven.protocol.cut.CutHeader;
 import io.ruthven.protocol.cut.CutRoot;
+import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.rows.cut.CutSource;
 import io.ruthven.state.catalog.HeaderHashes;
 import java.util.Collection;
 import java.util.Optional;

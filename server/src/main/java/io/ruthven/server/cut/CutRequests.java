@@ -76,11 +76,11 @@ final class CutRequests {
         return findPieces(info.position(), formatVersion)
                 .thenCompose(unused -> requestStage(info.position(), cached -> cached.confirmedResult))
                 .thenApply(result -> {
-            if (result instanceof RenderResult.WholeCut whole) {
-                return whole.description();
-            }
-            throw new RequestFailedException(ErrorCode.UNAVAILABLE, "the replica has reloaded its state");
-        });
+                    if (result instanceof RenderResult.WholeCut whole) {
+                        return whole.description();
+                    }
+                    throw new RequestFailedException(ErrorCode.UNAVAILABLE, "the replica has reloaded its state");
+                });
     }
 
     /** The log has checked the term by then, so the piece carries the client's. */
@@ -101,13 +101,14 @@ final class CutRequests {
     }
 
     private CompletionStage<List<RenderedPiece>> findPieces(long position, int formatVersion) {
-        return this.<RenderedCut>requestStage(position, cached -> cached.rendered).thenApply(cut -> {
-            checkFormat(position, cut.getFormatVersion(), formatVersion);
-            if (formatVersion == CreateCut.FORMAT_VERSION) {
-                checkPartCount(cut.getHeader());
-            }
-            return cut.getPieces();
-        });
+        return this.<RenderedCut>requestStage(position, cached -> cached.rendered)
+                .thenApply(cut -> {
+                    checkFormat(position, cut.getFormatVersion(), formatVersion);
+                    if (formatVersion == CreateCut.FORMAT_VERSION) {
+                        checkPartCount(cut.getHeader());
+                    }
+                    return cut.getPieces();
+                });
     }
 
     private static void checkFormat(long position, int formatVersion, int requestedVersion) {

@@ -4,31 +4,26 @@ import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.HeaderReport;
 import io.ruthven.protocol.cut.CutRoot;
-import io.ruthven.protocol.wire.Request;
-import io.ruthven.rows.cut.RenderResult;
-import io.ruthven.state.catalog.HeaderHashes;
 import io.ruthven.protocol.cut.PartPool;
 import io.ruthven.protocol.wire.ErrorCode;
-import io.ruthven.protocol.wire.Request.GetCutManifest;
-import io.ruthven.protocol.wire.Request.GetCutPart;
+import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Responder;
-import io.ruthven.protocol.wire.Response;
 import io.ruthven.rows.cut.CutRenderer;
 import io.ruthven.rows.cut.CutSource;
+import io.ruthven.rows.cut.RenderResult;
 import io.ruthven.rows.cut.RenderedCut;
 import io.ruthven.runtime.Clock;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
+import io.ruthven.state.catalog.HeaderHashes;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -235,8 +230,7 @@ public final class CutService {
     private CompletionStage<RenderedCut> renderLiveRows(CutSource source) {
         liveRenderCount.incrementAndGet();
         CompletionStage<RenderedCut> render = renderCut(source);
-        render.thenCompose(RenderedCut::getResult)
-                .whenComplete((result, failure) -> liveRenderCount.decrementAndGet());
+        render.thenCompose(RenderedCut::getResult).whenComplete((result, failure) -> liveRenderCount.decrementAndGet());
         return render;
     }
 

@@ -3,17 +3,30 @@ package io.ruthven.server.cut;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.command.HeaderReport;
 import io.ruthven.protocol.cut.CutHeader;
+import io.ruthven.protocol.cut.CutManifest;
+import io.ruthven.protocol.cut.CutPart;
+import io.ruthven.protocol.cut.CutPiece;
+import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.cut.PartPool;
+import io.ruthven.protocol.cut.PieceLayout;
 import io.ruthven.protocol.cut.RowBatch;
+import io.ruthven.protocol.slice.PieceHash;
+import io.ruthven.protocol.slice.SlicePiece;
+import io.ruthven.protocol.slice.SliceSummary;
 import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Request.GetCutManifest;
 import io.ruthven.protocol.wire.Request.GetCutPart;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Responder;
 import io.ruthven.protocol.wire.Response;
+import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.rows.cut.CutRenderer;
 import io.ruthven.rows.cut.CutSource;
 import io.ruthven.rows.position.PositionSettings;
@@ -22,30 +35,17 @@ import io.ruthven.runtime.Clock;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
 import io.ruthven.runtime.nio.NioPlatform;
-import io.ruthven.protocol.ByteReader;
-import io.ruthven.protocol.command.HeaderReport;
-import io.ruthven.protocol.cut.CutPart;
-import io.ruthven.protocol.cut.CutPiece;
-import io.ruthven.protocol.cut.CutRoot;
-import io.ruthven.protocol.cut.PieceLayout;
-import io.ruthven.protocol.slice.PieceHash;
-import io.ruthven.protocol.slice.SlicePiece;
-import io.ruthven.protocol.slice.SliceSummary;
-import io.ruthven.protocol.wire.Request;
-import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.state.catalog.HeaderHashes;
-import java.util.Optional;
 import java.util.ArrayList;
-import io.ruthven.protocol.command.Account;
-import io.ruthven.protocol.cut.CutManifest;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.concurrent.CancellationException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
@@ -231,7 +231,8 @@ class CutServiceTest {
         ChecksumReport report = reports.take();
         Watermark cut = new Watermark(5, TERM);
         byte[] layout = sendRequest(new Request.GetPieceLayout(cut, 2)).copyBytes();
-        CutPart part = CutPart.of(sendRequest(new Request.GetPiecePart(cut, 2, 0)).copyBytes());
+        CutPart part =
+                CutPart.of(sendRequest(new Request.GetPiecePart(cut, 2, 0)).copyBytes());
         assertThat(root.response).isNotDone();
         confirmCut(5, report.checksum());
 
@@ -326,7 +327,13 @@ class CutServiceTest {
         CachedCut cut = new CachedCut(5);
         headerRenderer
                 .renderCut(new CutSource(
-                        info, 0, List.of(), List.of(), accounts, null, createSource(info).positions()))
+                        info,
+                        0,
+                        List.of(),
+                        List.of(),
+                        accounts,
+                        null,
+                        createSource(info).positions()))
                 .thenAccept(cut.rendered::complete);
         Host host = new Host();
         CutRequests requests = new CutRequests(host, sequencer, new ShardedRoots(host, clock, sequencer), at -> cut);

@@ -2,18 +2,18 @@ package io.ruthven.server.sequencer.apply;
 
 import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.protocol.command.ChecksumReport;
+import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.DescribeCut;
+import io.ruthven.protocol.command.HeaderReport;
 import io.ruthven.runtime.EventLoop;
+import io.ruthven.state.catalog.HeaderHashes;
 import io.ruthven.storage.file.CorruptFileException;
 import java.util.LinkedHashSet;
-import io.ruthven.protocol.command.Command;
-import io.ruthven.protocol.command.HeaderReport;
-import io.ruthven.state.catalog.HeaderHashes;
 import java.util.List;
-import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reports this replica's checksums through the log, and stops the replica if another value is confirmed. */

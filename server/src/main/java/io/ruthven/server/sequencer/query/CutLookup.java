@@ -2,10 +2,11 @@ package io.ruthven.server.sequencer.query;
 
 import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.protocol.command.ChecksumReport;
-import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.DescribeCut;
+import io.ruthven.protocol.command.HeaderReport;
 import io.ruthven.protocol.cut.CutHeader;
+import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.ReadBarrier;
 import io.ruthven.protocol.wire.RequestFailedException;
@@ -18,19 +19,15 @@ import io.ruthven.server.sequencer.apply.ReadBarriers;
 import io.ruthven.server.store.StateStore;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.catalog.CutCatalog;
-import io.ruthven.state.catalog.ReferenceCatalog;
+import io.ruthven.state.catalog.HeaderHashes;
 import io.ruthven.storage.file.CorruptFileException;
 import java.util.Collection;
-import io.ruthven.protocol.command.HeaderReport;
-import io.ruthven.protocol.cut.CutRoot;
-import io.ruthven.state.catalog.HeaderHashes;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the cut service its view of the log. */
@@ -81,7 +78,8 @@ public record CutLookup(
         return confirmed != null
                 ? CompletableFuture.completedFuture(Optional.of(confirmed))
                 : findRoot(position)
-                        .thenApply(root -> root.map(found -> new HeaderHashes(found.headerHash(), found.referenceHash())));
+                        .thenApply(
+                                root -> root.map(found -> new HeaderHashes(found.headerHash(), found.referenceHash())));
     }
 
     @Override
