@@ -1,5 +1,6 @@
 package io.ruthven.cli.bench;
 
+import io.ruthven.loadgen.cluster.Consumers;
 import io.ruthven.cli.framework.ClientOptions;
 import io.ruthven.cli.framework.UsageException;
 import io.ruthven.cli.local.LocalCluster;
@@ -55,6 +56,9 @@ public final class BenchCommand extends BenchmarkCommand {
     @Option(names = "--partition", paramLabel = "K", description = "The number of this process, from 1 to N.")
     private int partitionNumber = 1;
 
+    @Option(names = "--workers", paramLabel = "W", description = "Consumers in this process that divide the slices of a sharded cluster (default: 1).")
+    private int workerCount = 1;
+
     @Mixin
     private ClientOptions clientOptions;
 
@@ -88,7 +92,7 @@ public final class BenchCommand extends BenchmarkCommand {
         }
         if (clientOptions.hasConfigFile() && clusterOptions.hasOverrides()) {
             throw new UsageException(
-                    "--replicas, --tls, --set and --jvm-option describe a temporary cluster; they exclude --config");
+                    "--replicas, --shards, --slices, --tls, --set and --jvm-option describe a temporary cluster; they exclude --config");
         }
     }
 
@@ -109,6 +113,9 @@ public final class BenchCommand extends BenchmarkCommand {
             throw new UsageException(option + " requires a cluster that 'ruthven local start' started on this machine");
         }
 
+        Consumers consumers = new Consumers(partitionNumber - 1, partitionCount, workerCount, settings.cutInterval());
+        checkConsumers(consumers, clientOptions.hasConfigFile() ? clientOptions.loadConfig() : ClusterConfig.load(configFile));
+
         BenchmarkResults machine = ReportOptions.measureMachine(
                 cluster == null ? jobOptions.getParentDirectory() : configFile.resolveSibling("."));
         RuthvenClient client = clientOptions.hasConfigFile()
@@ -116,7 +123,7 @@ public final class BenchCommand extends BenchmarkCommand {
                 : RuthvenClient.connect(
                         ClusterConfig.load(configFile), ClientSettings.DEFAULT.withTimeout(settings.timeout()));
         LocalClusterReplicas replicas = cluster == null ? null : new LocalClusterReplicas(cluster);
-        try (RuthvenTarget target = new RuthvenTarget(client, replicas, partitionCount);
+        try (RuthvenTarget target = new RuthvenTarget(client, replicas, consumers);
                 MainJob job = new MainJob(target, settings, this::printMessage)) {
             loadData(job, target);
             if (usesLiveBook) {
@@ -125,6 +132,20 @@ public final class BenchCommand extends BenchmarkCommand {
             BenchmarkResults figures = runScenario(job, target, configFile).put("machine", machine);
             reportOptions.writeReports("ruthven bench: " + scenario, job.getChartData(), figures);
             return figures;
+        }
+    }
+
+    private void checkConsumers(Consumers consumers, ClusterConfig config) {
+        boolean isSharded = !config.getShards().isEmpty();
+        int maxWorkerCount = isSharded ? config.getSliceCount() / partitionCount : 1;
+        if (workerCount < 1 || workerCount > maxWorkerCount) {
+            throw new UsageException("--workers is %d; expected 1 to %d, because each needs a slice of a sharded cluster".formatted(workerCount, maxWorkerCount));
+        }
+        if (isSharded && partitionCount > 1 && consumers.sharedCutInterval().toMillis() == 0) {
+            throw new UsageException("the partitions of a sharded cluster share their cuts; give each the same --cut-interval above 0");
+        }
+        if (isSharded && (usesLiveBook || !jobOptions.getScenario().supportsShards())) {
+            throw new UsageException((usesLiveBook ? "--live-book" : "--scenario " + jobOptions.getScenario()) + " is not supported on a sharded cluster");
         }
     }
 

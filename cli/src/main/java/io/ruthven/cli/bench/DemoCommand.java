@@ -1,5 +1,6 @@
 package io.ruthven.cli.bench;
 
+import io.ruthven.loadgen.cluster.Consumers;
 import io.ruthven.cli.local.LocalCluster;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
@@ -34,7 +35,7 @@ public final class DemoCommand extends BenchmarkCommand {
             printMessage("Starting 3 replica processes in " + directory.getPath());
             LocalCluster cluster = new TemporaryClusterOptions().startCluster(directory);
             RuthvenClient client = RuthvenClient.connect(cluster.getConfigFile());
-            try (RuthvenTarget target = new RuthvenTarget(client, new LocalClusterReplicas(cluster), 1);
+            try (RuthvenTarget target = new RuthvenTarget(client, new LocalClusterReplicas(cluster), Consumers.SINGLE);
                     MainJob job = new MainJob(target, chooseSettings(), this::printMessage)) {
                 job.loadBook();
                 BenchmarkResults figures = RiskWatchScenario.runRiskWatch(

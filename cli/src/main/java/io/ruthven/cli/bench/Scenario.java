@@ -48,6 +48,14 @@ public enum Scenario {
         return this == FULL_DAY || this == TRADING_DAYS;
     }
 
+    /** The others read positions, history or retained cuts. */
+    boolean supportsShards() {
+        return switch (this) {
+            case READS, SUBSCRIBER, RISK_WATCH, FULL_DAY, TRADING_DAYS, STALLED_READER -> false;
+            default -> true;
+        };
+    }
+
     boolean needsLocalReplicas() {
         return isRetentionScenario() || this == RESTART || this == REBUILD || this == ROLLING_RESTART;
     }

@@ -33,6 +33,12 @@ final class CutChecker {
         for (int chunkIndex = 0; chunkIndex < cut.getChunkCount(); chunkIndex++) {
             platform.yieldCore();
             cut.decodeChunk(chunkIndex, rows);
+matchRows(rows, minAccountId, maxAccountId, matcher);
+        }
+        matcher.matchEnd();
+    }
+
+static void matchRows(RowBatch rows, int minAccountId, int maxAccountId, RowMatcher matcher) {
             for (int index = 0; index < rows.getRowCount(); index++) {
                 int accountId = rows.getAccountId(index);
                 if (minAccountId <= accountId && accountId <= maxAccountId) {
@@ -40,12 +46,10 @@ final class CutChecker {
                     matcher.matchRow(accountId, rows.getInstrumentId(index), rows.getQuantity(index), cash);
                 }
             }
-        }
-        matcher.matchEnd();
-    }
+}
 
     /** Compares one mark at a time: a million live marks would cause a collection pause that counts as latency. */
-    private static void checkMarks(Cut cut, Book book) {
+    static void checkMarks(Cut cut, Book book) {
         PrimitiveIterator.OfInt indexes =
                 IntStream.range(0, book.getSize().instrumentCount()).iterator();
         cut.forEachMark(mark -> {

@@ -1,5 +1,9 @@
 package io.ruthven.loadgen.cluster;
 
+import io.ruthven.loadgen.run.JobSettings;
+import io.ruthven.protocol.slice.SliceMap;
+import java.util.function.Supplier;
+import io.ruthven.client.config.ShardAddress;
 import io.ruthven.client.ReferenceDataLoader;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.changes.LiveBook;
@@ -38,19 +42,26 @@ public final class RuthvenTarget implements Target, AutoCloseable {
     private final CutClient cutClient;
     private final @Nullable LocalReplicas localReplicas;
     private final int partitionCount;
+    private final @Nullable SlicedCuts slicedCuts;
     private @Nullable LiveBook liveBook;
 
     /**
      * Takes ownership of {@code client}.
      *
      * @param localReplicas null for a remote cluster
-     * @param partitionCount the number of generator processes that share the cluster
      */
-    public RuthvenTarget(RuthvenClient client, @Nullable LocalReplicas localReplicas, int partitionCount) {
+    public RuthvenTarget(RuthvenClient client, @Nullable LocalReplicas localReplicas, Consumers consumers) {
         this.localReplicas = localReplicas;
-        this.partitionCount = partitionCount;
+        this.partitionCount = consumers.partitionCount();
         this.client = client;
         cutClient = new CutClient(client);
+        SliceMap map = client.getSliceMap().join().value();
+        slicedCuts = map.isSharded() ? new SlicedCuts(client, consumers, map.getSliceCount()) : null;
+    }
+
+    @Override
+    public Book createBook(JobSettings settings) {
+        return slicedCuts == null ? Target.super.createBook(settings) : slicedCuts.createBook(settings.seed(), settings.bookSize());
     }
 
     @Override
@@ -105,6 +116,19 @@ public final class RuthvenTarget implements Target, AutoCloseable {
 
     @Override
     public DeliveredCut takeCut() {
+        return awaitCutRequest().get();
+    }
+
+    @Override
+    public Supplier<DeliveredCut> awaitCutRequest() {
+        if (slicedCuts == null) {
+            return this::takeWholeCut;
+        }
+        String requestId = slicedCuts.awaitRequestId();
+        return () -> slicedCuts.takeCut(requestId, MARKS_VERSION);
+    }
+
+    private DeliveredCut takeWholeCut() {
         String requestId = UUID.randomUUID().toString();
         Cut cut = (liveBook == null
                         ? cutClient.createCut(requestId, MARKS_VERSION)
@@ -176,9 +200,18 @@ public final class RuthvenTarget implements Target, AutoCloseable {
 
     @Override
     public Map<Integer, ProcessHandle> getReplicaProcesses() {
+        return findProcesses(getReplicaIds());
+    }
+
+    @Override
+    public Map<Integer, ProcessHandle> getShardProcesses() {
+        return findProcesses(getConfig().getShards().stream().map(ShardAddress::getId).toList());
+    }
+
+    private Map<Integer, ProcessHandle> findProcesses(List<Integer> ids) {
         Map<Integer, ProcessHandle> processes = new TreeMap<>();
         if (localReplicas != null) {
-            for (int replicaId : getReplicaIds()) {
+            for (int replicaId : ids) {
                 localReplicas.findProcess(replicaId).ifPresent(process -> processes.put(replicaId, process));
             }
         }
@@ -202,6 +235,9 @@ public final class RuthvenTarget implements Target, AutoCloseable {
 
     @Override
     public void close() {
+        if (slicedCuts != null) {
+ slicedCuts.close();
+}
         cutClient.close();
         client.close();
     }

@@ -70,7 +70,8 @@ public final class BenchmarkResults {
                             .collect(Collectors.joining("  "));
         }
         if (value instanceof List<?> elements) {
-            return elements.stream().map(BenchmarkResults::formatValue).collect(Collectors.joining("\n"));
+            String separator = elements.stream().allMatch(Number.class::isInstance) ? "," : "\n";
+            return elements.stream().map(BenchmarkResults::formatValue).collect(Collectors.joining(separator));
         }
         return value instanceof Number
                 ? new BigDecimal(value.toString()).stripTrailingZeros().toPlainString()

@@ -42,7 +42,7 @@ public final class Generator implements AutoCloseable {
     public Generator(Target target, JobSettings settings) {
         this.target = target;
         this.settings = settings;
-        book = new Book(settings.seed(), settings.bookSize(), settings.partitionIndex());
+        book = target.createBook(settings);
         supervisor = new Supervisor(settings.timeout());
         verifier = new Verifier(book);
         platform = target.openPlatform(supervisor::reportFailure);

@@ -136,6 +136,7 @@ public final class MainJob implements AutoCloseable {
         List<Thread> tasks = List.of(startCuts(planned, hasEnded::get), startCheckpoint(planned, hasEnded::get));
         supervisor.sleepUntil(planned.startNs());
         CpuMeter replicaMeter = new CpuMeter(target.getReplicaProcesses().values());
+        CpuMeter shardMeter = new CpuMeter(target.getShardProcesses().values());
         CpuMeter generatorMeter = new CpuMeter(List.of(ProcessHandle.current()));
 
         action.accept(planned);
@@ -143,12 +144,14 @@ public final class MainJob implements AutoCloseable {
         long endNs = Math.max(planned.startNs() + Timeline.BUCKET_NS, Timeline.getNextBucketNs() - Timeline.BUCKET_NS);
         hasEnded.set(true);
         double replicaCores = replicaMeter.getMaxCores();
+        double shardCores = shardMeter.getMaxCores();
         double generatorCores = generatorMeter.getMaxCores();
         tasks.forEach(supervisor::joinTask);
         Target.Leader leaderAfter = target.getLeader();
         Period period = new Period(
                 new Interval(planned.startNs(), endNs),
                 replicaCores,
+ shardCores,
                 generatorCores,
                 leaderAfter.term() - leaderBefore.term(),
                 leaderAfter.checkpointPosition() > leaderBefore.checkpointPosition());
@@ -223,7 +226,20 @@ public final class MainJob implements AutoCloseable {
                 .put("elections", period.electionCount())
                 .put("checkpoint_completed", period.hasCheckpoint())
                 .put("generator_cores", period.generatorCores())
-                .put("measured_seconds", interval.getSeconds());
+                .put("measured_seconds", interval.getSeconds())
+                .putAll(describeWorkers(period));
+    }
+
+    /** Lists each cut, so that the results of several processes can be combined. Empty without shard servers. */
+    private BenchmarkResults describeWorkers(Period period) {
+        List<BenchmarkResults> cuts = riskClient.getSamples(period.interval()).stream()
+                .filter(sample -> !sample.workerIntervals().isEmpty())
+                .map(sample -> new BenchmarkResults()
+                        .put("position", sample.position())
+                        .put("checksum", sample.checksum())
+                        .put("worker_ms", sample.workerIntervals().stream().map(interval -> interval.getDurationNs() / 1000 / 1e3).toList()))
+                .toList();
+        return cuts.isEmpty() ? new BenchmarkResults() : new BenchmarkResults().put("shard_cores", period.shardCores()).put("cuts", cuts);
     }
 
     /** Returns the acknowledgement latency in {@code period}. The gateways must be stopped. */

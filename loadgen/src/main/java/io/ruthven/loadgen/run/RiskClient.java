@@ -1,5 +1,6 @@
 package io.ruthven.loadgen.run;
 
+import java.util.function.Supplier;
 import io.ruthven.loadgen.measure.Interval;
 import io.ruthven.loadgen.verify.Observation;
 import io.ruthven.loadgen.verify.ReferenceModel;
@@ -10,8 +11,8 @@ import java.util.function.Consumer;
 
 /** Requests and times cuts, and passes each to the verifier. Thread-safe. */
 public final class RiskClient {
-    /** A cut, and the interval from its request to its verified delivery. */
-    public record Sample(Interval interval, long position, long rowCount, long byteCount, String checksum) {}
+    /** A cut, and the interval from its request to its verified delivery, as a whole and at each worker. */
+    public record Sample(Interval interval, long position, long rowCount, long byteCount, String checksum, List<Interval> workerIntervals) {}
 
     private final Target target;
     private final Verifier verifier;
@@ -29,10 +30,11 @@ public final class RiskClient {
     /** {@code onVerified} receives the model at the cut's position, on the verifier's thread. */
     Sample takeCut(Consumer<ReferenceModel> onVerified) {
         try (Verifier.Hold ignored = verifier.acquireHold()) {
+            Supplier<Target.DeliveredCut> request = target.awaitCutRequest();
             long startNs = System.nanoTime();
-            Target.DeliveredCut cut = target.takeCut();
+            Target.DeliveredCut cut = request.get();
             Sample sample = new Sample(
-                    Interval.since(startNs), cut.position(), cut.rowCount(), cut.byteCount(), cut.checksum());
+                    Interval.since(startNs), cut.position(), cut.rowCount(), cut.byteCount(), cut.checksum(), cut.workerEndsNs().stream().map(endNs -> new Interval(startNs, endNs)).toList());
             samples.add(sample);
             verifier.addObservation(new Observation("cut", cut.position(), model -> {
                 cut.check().accept(model);

@@ -1,5 +1,7 @@
 package io.ruthven.loadgen.run;
 
+import java.util.List;
+import java.util.function.Supplier;
 import io.ruthven.loadgen.traffic.FillSession;
 import io.ruthven.loadgen.verify.ReferenceModel;
 import io.ruthven.loadgen.workload.Book;
@@ -13,10 +15,15 @@ public interface Target {
     /**
      * A cut whose delivery is complete.
      *
+     * @param workerEndsNs the monotonic time at which each worker had its slices, or empty if there are no workers
      * @param check compares every row with the model at {@code position}
      */
     record DeliveredCut(
-            long position, long rowCount, long byteCount, String checksum, Consumer<ReferenceModel> check) {}
+            long position, long rowCount, long byteCount, String checksum, List<Long> workerEndsNs, Consumer<ReferenceModel> check) {
+        public DeliveredCut(long position, long rowCount, long byteCount, String checksum, Consumer<ReferenceModel> check) {
+            this(position, rowCount, byteCount, checksum, List.of(), check);
+        }
+    }
 
     /** The leader's view of the cluster. */
     record Leader(int replicaId, long term, long checkpointPosition) {}
@@ -27,9 +34,18 @@ public interface Target {
     /** Connects one gateway. Called on {@code loop}. */
     FillSession openSession(Platform platform, EventLoop loop, FillSession.Listener listener);
 
+    default Book createBook(JobSettings settings) {
+        return new Book(settings.seed(), settings.bookSize(), settings.partitionIndex());
+    }
+
     void loadReferenceData(Book book);
 
     DeliveredCut takeCut();
+
+    /** Returns the timed part of {@link #takeCut}, once any other processes that share the cut are due to request it. */
+    default Supplier<DeliveredCut> awaitCutRequest() {
+        return this::takeCut;
+    }
 
     /** Starts a checkpoint without waiting for its completion. */
     void requestCheckpoint();
@@ -41,4 +57,9 @@ public interface Target {
 
     /** Returns the replicas that run on this machine, by replica ID. */
     Map<Integer, ProcessHandle> getReplicaProcesses();
+
+    /** Returns the shard servers that run on this machine, by ID. */
+    default Map<Integer, ProcessHandle> getShardProcesses() {
+        return Map.of();
+    }
 }

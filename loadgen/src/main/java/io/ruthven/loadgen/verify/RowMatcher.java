@@ -3,11 +3,13 @@ package io.ruthven.loadgen.verify;
 import io.ruthven.loadgen.workload.Book;
 import java.math.BigDecimal;
 
-/** Checks that a sequence of rows equals, in key order, exactly the model's rows in a range. */
+/** Checks that a sequence of rows equals, in key order, exactly the model's rows in a range or of some accounts. */
 public final class RowMatcher {
     private final ReferenceModel model;
     private final Book book;
-    private final int endRow;
+    private int[] accountIndexes = {};
+    private int nextAccount;
+    private int endRow;
     private int row;
 
     public RowMatcher(ReferenceModel model, int firstRow, int endRow) {
@@ -15,6 +17,13 @@ public final class RowMatcher {
         this.endRow = endRow;
         book = model.getBook();
         row = firstRow;
+    }
+
+    /** Expects the rows of the accounts with the ascending {@code accountIndexes}. */
+    public static RowMatcher ofAccounts(ReferenceModel model, int[] accountIndexes) {
+        RowMatcher matcher = new RowMatcher(model, 0, 0);
+        matcher.accountIndexes = accountIndexes;
+        return matcher;
     }
 
     /** Converts a reported value to the model's representation, which every correct value fits. */
@@ -46,10 +55,16 @@ public final class RowMatcher {
     }
 
     private boolean advanceToExpectedRow() {
-        while (row < endRow && !model.hasRow(row)) {
-            row++;
+        while (true) {
+            while (row < endRow && !model.hasRow(row)) {
+                row++;
+            }
+            if (row < endRow || nextAccount == accountIndexes.length) {
+                return row < endRow;
+            }
+            row = book.getFirstRow(accountIndexes[nextAccount]);
+            endRow = book.getFirstRow(accountIndexes[nextAccount++] + 1);
         }
-        return row < endRow;
     }
 
     private int getExpectedAccountId() {

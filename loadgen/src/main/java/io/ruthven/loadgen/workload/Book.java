@@ -1,5 +1,8 @@
 package io.ruthven.loadgen.workload;
 
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import java.math.BigInteger;
 import java.time.LocalDate;
 
@@ -18,6 +21,9 @@ public final class Book {
 
     /** The ID of index i is a pseudorandom value in the (i + 1)-th range of this width, so IDs are sparse and sorted. */
     private static final int ID_SPACING = 64;
+
+    /** Lets the books of all partitions have 67 million accounts together. */
+    private static final int SELECTED_ID_SPACING = 32;
 
     private static final double INVERSE_GOLDEN_RATIO = 0.6180339887498949;
 
@@ -47,6 +53,7 @@ public final class Book {
     private final long rankStride;
     private final int[] markTicks;
     private final ZipfSampler rankSampler;
+    private int @Nullable [] selectedAccountIds;
 
     /** Books with equal seeds and sizes and different partition indexes share their instruments but no account. */
     public Book(long seed, Size size, int partitionIndex) {
@@ -64,6 +71,16 @@ public final class Book {
             long mark = RandomBits.scaleLogUniform(bits, assetClass.minPrice, assetClass.maxPrice);
             markTicks[index] = (int) (mark / assetClass.tickSize);
         }
+    }
+
+    /** Creates a book whose accounts are the first that satisfy {@code accountFilter}, in a sequence that depends on the seed. */
+    public Book(long seed, Size size, IntPredicate accountFilter) {
+        this(seed, size, 0);
+        selectedAccountIds = IntStream.iterate(0, index -> index + 1)
+                .map(index -> computeId(this.seed + 3, index, SELECTED_ID_SPACING))
+                .filter(accountFilter)
+                .limit(size.accountCount())
+                .toArray();
     }
 
     private static int computeRowsPerAccount(int rowCount, int accountCount) {
@@ -103,16 +120,16 @@ public final class Book {
     }
 
     public int getAccountId(int accountIndex) {
-        return computeId(seed + 3, firstAccountIndex + accountIndex);
+        return selectedAccountIds != null ? selectedAccountIds[accountIndex] : computeId(seed + 3, firstAccountIndex + accountIndex, ID_SPACING);
     }
 
     public int getInstrumentId(int instrumentIndex) {
-        return computeId(seed + 4, instrumentIndex);
+        return computeId(seed + 4, instrumentIndex, ID_SPACING);
     }
 
-    private static int computeId(long streamSeed, int index) {
-        int offset = (int) RandomBits.scaleToBound(RandomBits.getLong(streamSeed, index), ID_SPACING);
-        return Math.multiplyExact(index + 1, ID_SPACING) + offset;
+    private static int computeId(long streamSeed, int index, int spacing) {
+        int offset = (int) RandomBits.scaleToBound(RandomBits.getLong(streamSeed, index), spacing);
+        return Math.multiplyExact(index + 1, spacing) + offset;
     }
 
     public String getSymbol(int instrumentIndex) {

@@ -1,0 +1,63 @@
+package io.ruthven.loadgen.cluster;
+
+import io.ruthven.loadgen.verify.ReferenceModel;
+import io.ruthven.loadgen.verify.RowMatcher;
+import io.ruthven.loadgen.verify.VerificationException;
+import io.ruthven.loadgen.workload.Book;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.RowBatch;
+import io.ruthven.protocol.slice.Slices;
+import io.ruthven.runtime.Platform;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Compares the slices of a cut with the model, in parallel. */
+final class SliceChecker {
+    private final Platform platform;
+    private final Executor threads;
+    private final int[][] accountIndexesBySlice;
+
+    SliceChecker(Book book, int sliceCount, Platform platform) {
+        this.platform = platform;
+        threads = platform.startLowPriorityPool(
+                "slice-checker", Math.max(1, Runtime.getRuntime().availableProcessors() / 4));
+        List<IntStream.Builder> builders =
+                Stream.generate(IntStream::builder).limit(sliceCount).toList();
+        for (int index = 0; index < book.getSize().accountCount(); index++) {
+            builders.get(Slices.getSlice(book.getAccountId(index), sliceCount)).add(index);
+        }
+        accountIndexesBySlice =
+                builders.stream().map(builder -> builder.build().toArray()).toArray(int[][]::new);
+    }
+
+    /** Checks each worker's marks and every row of its slices. The model must not change until this returns. */
+    void checkCuts(List<Cut> cuts, ReferenceModel model) {
+        Stream<Runnable> checks = cuts.stream()
+                .flatMap(cut -> Stream.concat(
+                        Stream.of(() -> CutChecker.checkMarks(cut, model.getBook())),
+                        IntStream.rangeClosed(cut.getSlices().first(), cut.getSlices().last())
+                                .<Runnable>mapToObj(slice -> () -> checkSlice(cut, slice, model))));
+        try {
+            CompletableFuture.allOf(checks.map(check -> CompletableFuture.runAsync(check, threads))
+                            .toArray(CompletableFuture[]::new))
+                    .join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof VerificationException mismatch ? mismatch : e;
+        }
+    }
+
+    private void checkSlice(Cut cut, int slice, ReferenceModel model) {
+        RowMatcher matcher = RowMatcher.ofAccounts(model, accountIndexesBySlice[slice]);
+        RowBatch rows = new RowBatch();
+        for (int chunkIndex = 0; chunkIndex < cut.getSliceChunkCount(slice); chunkIndex++) {
+            platform.yieldCore();
+            cut.decodeSliceChunk(slice, chunkIndex, rows);
+            CutChecker.matchRows(rows, 0, Integer.MAX_VALUE, matcher);
+        }
+        matcher.matchEnd();
+    }
+}

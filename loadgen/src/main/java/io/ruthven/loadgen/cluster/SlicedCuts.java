@@ -1,0 +1,83 @@
+package io.ruthven.loadgen.cluster;
+
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.loadgen.run.Target.DeliveredCut;
+import io.ruthven.loadgen.verify.ReferenceModel;
+import io.ruthven.loadgen.workload.Book;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.slice.SliceRange;
+import io.ruthven.protocol.slice.Slices;
+import io.ruthven.runtime.Platform;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** Takes and checks one process's share of the cuts of a sharded cluster. */
+final class SlicedCuts implements AutoCloseable {
+    /** The model is held at least this long before a shared cut, which another process's clock may request early. */
+    private static final long MAX_CLOCK_ERROR_MS = 100;
+
+    private final Consumers consumers;
+    private final int sliceCount;
+    private final Platform platform;
+    private final CutWorkers workers;
+    private @Nullable SliceChecker checker;
+
+    SlicedCuts(RuthvenClient client, Consumers consumers, int sliceCount) {
+        this.consumers = consumers;
+        this.sliceCount = sliceCount;
+        platform = client.getPlatform();
+        workers = new CutWorkers(client, consumers.listWorkerSlices(sliceCount));
+    }
+
+    Book createBook(long seed, Book.Size size) {
+        SliceRange slices = consumers.getPartitionSlices(sliceCount);
+        return consumers.partitionCount() == 1
+                ? new Book(seed, size, 0)
+                : new Book(seed, size, accountId -> slices.containsSlice(Slices.getSlice(accountId, sliceCount)));
+    }
+
+    /** Waits until the other processes request their next cut, if there are any, and returns its request ID. */
+    String awaitRequestId() {
+        if (consumers.partitionCount() == 1) {
+            return UUID.randomUUID().toString();
+        }
+        long intervalMs = consumers.sharedCutInterval().toMillis();
+        long dueMs = ((System.currentTimeMillis() + MAX_CLOCK_ERROR_MS) / intervalMs + 1) * intervalMs;
+        for (long nowMs = System.currentTimeMillis(); nowMs < dueMs; nowMs = System.currentTimeMillis()) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(dueMs - nowMs));
+        }
+        return "bench-" + dueMs;
+    }
+
+    DeliveredCut takeCut(String requestId, String marksVersion) {
+        List<CutWorkers.Delivery> deliveries = workers.takeCut(requestId, marksVersion);
+        List<Cut> cuts = deliveries.stream().map(CutWorkers.Delivery::cut).toList();
+        Cut first = cuts.get(0);
+        return new DeliveredCut(
+                first.getPosition(),
+                first.getRowCount(),
+                cuts.stream().mapToLong(Cut::getFileLength).sum(),
+                first.getChecksum(),
+                deliveries.stream().map(CutWorkers.Delivery::endNs).toList(),
+                model -> checkCuts(cuts, model));
+    }
+
+    private void checkCuts(List<Cut> cuts, ReferenceModel model) {
+        if (checker == null) {
+            checker = new SliceChecker(model.getBook(), sliceCount, platform);
+        }
+        try {
+            checker.checkCuts(cuts, model);
+        } finally {
+            cuts.forEach(Cut::close);
+        }
+    }
+
+    @Override
+    public void close() {
+        workers.close();
+    }
+}
