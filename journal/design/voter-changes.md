@@ -110,7 +110,7 @@ it has seen a restart. `Candidate` ignores restarts, and does not pass them on t
 
 The exposure is small. `Ballot` sends requests for at most 1.5 election timeouts of running time, and a voter must be restored and
 rejoin within that time, so the candidate must be paused repeatedly. The trace has two leaders in one term. I did not reproduce it in Java,
-and did not search for a continuation that loses an acknowledged entry.
+and did not search for a continuation that loses an acknowledged entry. `journal/bugs/restart-during-election.md` has the fix.
 
 ## Weakened rules
 

@@ -14,6 +14,12 @@ final class TemporaryClusterOptions {
     @Option(names = "--replicas", paramLabel = "N", description = "Replicas of the temporary cluster (default: 3).")
     private int replicaCount = LocalClusterSettings.DEFAULT.replicaCount();
 
+    @Option(names = "--shards", paramLabel = "K", description = "Its shard servers (default: none).")
+    private int shardCount;
+
+    @Option(names = "--slices", paramLabel = "N", description = "Its slices, if it has shard servers (default: 256).")
+    private int sliceCount = LocalClusterSettings.DEFAULT.sliceCount();
+
     @Option(names = "--tls", description = "Use mutual TLS in the temporary cluster.")
     private boolean usesTls;
 
@@ -38,6 +44,7 @@ final class TemporaryClusterOptions {
     private LocalClusterSettings createSettings() {
         LocalClusterSettings settings = LocalClusterSettings.DEFAULT
                 .withReplicaCount(replicaCount)
+                .withShardCount(shardCount).withSliceCount(sliceCount)
                 .withTls(usesTls)
                 .withJvmOptions(jvmOptions.toArray(String[]::new));
         for (Map.Entry<String, String> setting : serverSettings.entrySet()) {

@@ -54,6 +54,17 @@ class BenchCommandTest {
         }
     }
 
+    @Test
+    void verifiesEachSliceOnShardServersThroughAFailover() {
+        CommandResult result = CommandResult.runCommand(createArguments("--shards", "3", "--slices", "8", "--workers", "3", "--fault", "kill", "--directory", directory.toString()));
+
+        assertThat(result.exitStatus()).as(result.err()).isZero();
+        JsonNode json = result.getJson();
+        assertThat(json.get("verified").asBoolean()).isTrue();
+        assertThat(json.get("cut_rows").asInt()).isGreaterThanOrEqualTo(5000);
+        assertThat(json.get("cuts").get(0).get("worker_ms").size()).isEqualTo(3);
+    }
+
     @ParameterizedTest
     @CsvSource({
         "--rate 0, rate is 0",
