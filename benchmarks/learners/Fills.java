@@ -1,7 +1,7 @@
-import io.ruthven.loadgen.cluster.Consumers;
 import io.ruthven.cli.bench.JobOptions;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.loadgen.cluster.Consumers;
 import io.ruthven.loadgen.cluster.RuthvenTarget;
 import io.ruthven.loadgen.measure.Latency;
 import io.ruthven.loadgen.run.JobSettings;
@@ -33,7 +33,8 @@ public final class Fills {
                         "PT" + arguments[3] + "S")
                 .createSettings(0, Duration.ZERO, ClientSettings.DEFAULT.timeout());
         HeapTuning.startThreads(PRETOUCH_BYTES);
-        try (RuthvenTarget target = new RuthvenTarget(RuthvenClient.connect(Path.of(arguments[0])), null, Consumers.SINGLE);
+        try (RuthvenTarget target =
+                        new RuthvenTarget(RuthvenClient.connect(Path.of(arguments[0])), null, Consumers.SINGLE);
                 MainJob job = new MainJob(target, settings, System.err::println)) {
             job.loadBook();
             job.warmUp();

@@ -1,12 +1,12 @@
 package io.ruthven.cli.bench;
 
-import io.ruthven.loadgen.cluster.Consumers;
 import io.ruthven.cli.framework.ClientOptions;
 import io.ruthven.cli.framework.UsageException;
 import io.ruthven.cli.local.LocalCluster;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.loadgen.cluster.Consumers;
 import io.ruthven.loadgen.cluster.RuthvenTarget;
 import io.ruthven.loadgen.report.BenchmarkResults;
 import io.ruthven.loadgen.run.JobSettings;
@@ -56,7 +56,10 @@ public final class BenchCommand extends BenchmarkCommand {
     @Option(names = "--partition", paramLabel = "K", description = "The number of this process, from 1 to N.")
     private int partitionNumber = 1;
 
-    @Option(names = "--workers", paramLabel = "W", description = "Consumers in this process that divide the slices of a sharded cluster (default: 1).")
+    @Option(
+            names = "--workers",
+            paramLabel = "W",
+            description = "Consumers in this process that divide the slices of a sharded cluster (default: 1).")
     private int workerCount = 1;
 
     @Mixin
@@ -114,7 +117,8 @@ public final class BenchCommand extends BenchmarkCommand {
         }
 
         Consumers consumers = new Consumers(partitionNumber - 1, partitionCount, workerCount, settings.cutInterval());
-        checkConsumers(consumers, clientOptions.hasConfigFile() ? clientOptions.loadConfig() : ClusterConfig.load(configFile));
+        checkConsumers(
+                consumers, clientOptions.hasConfigFile() ? clientOptions.loadConfig() : ClusterConfig.load(configFile));
 
         BenchmarkResults machine = ReportOptions.measureMachine(
                 cluster == null ? jobOptions.getParentDirectory() : configFile.resolveSibling("."));
@@ -139,13 +143,17 @@ public final class BenchCommand extends BenchmarkCommand {
         boolean isSharded = !config.getShards().isEmpty();
         int maxWorkerCount = isSharded ? config.getSliceCount() / partitionCount : 1;
         if (workerCount < 1 || workerCount > maxWorkerCount) {
-            throw new UsageException("--workers is %d; expected 1 to %d, because each needs a slice of a sharded cluster".formatted(workerCount, maxWorkerCount));
+            throw new UsageException(
+                    "--workers is %d; expected 1 to %d, because each needs a slice of a sharded cluster"
+                            .formatted(workerCount, maxWorkerCount));
         }
         if (isSharded && partitionCount > 1 && consumers.sharedCutInterval().toMillis() == 0) {
-            throw new UsageException("the partitions of a sharded cluster share their cuts; give each the same --cut-interval above 0");
+            throw new UsageException(
+                    "the partitions of a sharded cluster share their cuts; give each the same --cut-interval above 0");
         }
         if (isSharded && (usesLiveBook || !jobOptions.getScenario().supportsShards())) {
-            throw new UsageException((usesLiveBook ? "--live-book" : "--scenario " + jobOptions.getScenario()) + " is not supported on a sharded cluster");
+            throw new UsageException((usesLiveBook ? "--live-book" : "--scenario " + jobOptions.getScenario())
+                    + " is not supported on a sharded cluster");
         }
     }
 

@@ -1,9 +1,9 @@
 package io.ruthven.cli.bench;
 
-import io.ruthven.loadgen.cluster.Consumers;
 import io.ruthven.cli.local.LocalCluster;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.loadgen.cluster.Consumers;
 import io.ruthven.loadgen.cluster.RuthvenTarget;
 import io.ruthven.loadgen.report.BenchmarkResults;
 import io.ruthven.loadgen.run.JobSettings;

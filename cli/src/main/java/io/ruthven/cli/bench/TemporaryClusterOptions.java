@@ -44,7 +44,8 @@ final class TemporaryClusterOptions {
     private LocalClusterSettings createSettings() {
         LocalClusterSettings settings = LocalClusterSettings.DEFAULT
                 .withReplicaCount(replicaCount)
-                .withShardCount(shardCount).withSliceCount(sliceCount)
+                .withShardCount(shardCount)
+                .withSliceCount(sliceCount)
                 .withTls(usesTls)
                 .withJvmOptions(jvmOptions.toArray(String[]::new));
         for (Map.Entry<String, String> setting : serverSettings.entrySet()) {

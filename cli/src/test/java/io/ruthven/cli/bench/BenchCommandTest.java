@@ -56,7 +56,17 @@ class BenchCommandTest {
 
     @Test
     void verifiesEachSliceOnShardServersThroughAFailover() {
-        CommandResult result = CommandResult.runCommand(createArguments("--shards", "3", "--slices", "8", "--workers", "3", "--fault", "kill", "--directory", directory.toString()));
+        CommandResult result = CommandResult.runCommand(createArguments(
+                "--shards",
+                "3",
+                "--slices",
+                "8",
+                "--workers",
+                "3",
+                "--fault",
+                "kill",
+                "--directory",
+                directory.toString()));
 
         assertThat(result.exitStatus()).as(result.err()).isZero();
         JsonNode json = result.getJson();

@@ -17,8 +17,8 @@ public record Consumers(int partitionIndex, int partitionCount, int workerCount,
 
     List<SliceRange> listWorkerSlices(int sliceCount) {
         return IntStream.range(0, workerCount)
-                .mapToObj(index ->
-                        SliceRange.ofWorker(partitionIndex * workerCount + index, partitionCount * workerCount, sliceCount))
+                .mapToObj(index -> SliceRange.ofWorker(
+                        partitionIndex * workerCount + index, partitionCount * workerCount, sliceCount))
                 .toList();
     }
 

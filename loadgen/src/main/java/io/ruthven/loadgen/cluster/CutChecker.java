@@ -33,20 +33,20 @@ final class CutChecker {
         for (int chunkIndex = 0; chunkIndex < cut.getChunkCount(); chunkIndex++) {
             platform.yieldCore();
             cut.decodeChunk(chunkIndex, rows);
-matchRows(rows, minAccountId, maxAccountId, matcher);
+            matchRows(rows, minAccountId, maxAccountId, matcher);
         }
         matcher.matchEnd();
     }
 
-static void matchRows(RowBatch rows, int minAccountId, int maxAccountId, RowMatcher matcher) {
-            for (int index = 0; index < rows.getRowCount(); index++) {
-                int accountId = rows.getAccountId(index);
-                if (minAccountId <= accountId && accountId <= maxAccountId) {
-                    long cash = rescaleCash(rows.getCashHigh(index), rows.getCashLow(index));
-                    matcher.matchRow(accountId, rows.getInstrumentId(index), rows.getQuantity(index), cash);
-                }
+    static void matchRows(RowBatch rows, int minAccountId, int maxAccountId, RowMatcher matcher) {
+        for (int index = 0; index < rows.getRowCount(); index++) {
+            int accountId = rows.getAccountId(index);
+            if (minAccountId <= accountId && accountId <= maxAccountId) {
+                long cash = rescaleCash(rows.getCashHigh(index), rows.getCashLow(index));
+                matcher.matchRow(accountId, rows.getInstrumentId(index), rows.getQuantity(index), cash);
             }
-}
+        }
+    }
 
     /** Compares one mark at a time: a million live marks would cause a collection pause that counts as latency. */
     static void checkMarks(Cut cut, Book book) {

@@ -33,7 +33,8 @@ final class CutWorkers implements AutoCloseable {
                         .createCut(requestId, marksVersion, worker.slices)
                         .thenApply(cut -> new Delivery(cut, System.nanoTime())))
                 .toList();
-        List<Delivery> deliveries = downloads.stream().map(CompletableFuture::join).toList();
+        List<Delivery> deliveries =
+                downloads.stream().map(CompletableFuture::join).toList();
         String expectedChecksum = deliveries.get(0).cut.getChecksum();
         for (int index = 0; index < workers.size(); index++) {
             Cut cut = deliveries.get(index).cut;

@@ -1,15 +1,13 @@
 package io.ruthven.loadgen.cluster;
 
-import io.ruthven.loadgen.run.JobSettings;
-import io.ruthven.protocol.slice.SliceMap;
-import java.util.function.Supplier;
-import io.ruthven.client.config.ShardAddress;
 import io.ruthven.client.ReferenceDataLoader;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.changes.LiveBook;
 import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.client.config.ShardAddress;
 import io.ruthven.client.cut.CutClient;
 import io.ruthven.loadgen.measure.Resources;
+import io.ruthven.loadgen.run.JobSettings;
 import io.ruthven.loadgen.run.Target;
 import io.ruthven.loadgen.traffic.FillSession;
 import io.ruthven.loadgen.verify.VerificationException;
@@ -20,6 +18,7 @@ import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.MarksVersion;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.slice.SliceMap;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
@@ -32,6 +31,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A Ruthven cluster as the system under test. */
@@ -61,7 +61,9 @@ public final class RuthvenTarget implements Target, AutoCloseable {
 
     @Override
     public Book createBook(JobSettings settings) {
-        return slicedCuts == null ? Target.super.createBook(settings) : slicedCuts.createBook(settings.seed(), settings.bookSize());
+        return slicedCuts == null
+                ? Target.super.createBook(settings)
+                : slicedCuts.createBook(settings.seed(), settings.bookSize());
     }
 
     @Override
@@ -205,7 +207,8 @@ public final class RuthvenTarget implements Target, AutoCloseable {
 
     @Override
     public Map<Integer, ProcessHandle> getShardProcesses() {
-        return findProcesses(getConfig().getShards().stream().map(ShardAddress::getId).toList());
+        return findProcesses(
+                getConfig().getShards().stream().map(ShardAddress::getId).toList());
     }
 
     private Map<Integer, ProcessHandle> findProcesses(List<Integer> ids) {
@@ -236,8 +239,8 @@ public final class RuthvenTarget implements Target, AutoCloseable {
     @Override
     public void close() {
         if (slicedCuts != null) {
- slicedCuts.close();
-}
+            slicedCuts.close();
+        }
         cutClient.close();
         client.close();
     }

@@ -39,7 +39,8 @@ final class SliceChecker {
         Stream<Runnable> checks = cuts.stream()
                 .flatMap(cut -> Stream.concat(
                         Stream.of(() -> CutChecker.checkMarks(cut, model.getBook())),
-                        IntStream.rangeClosed(cut.getSlices().first(), cut.getSlices().last())
+                        IntStream.rangeClosed(
+                                        cut.getSlices().first(), cut.getSlices().last())
                                 .<Runnable>mapToObj(slice -> () -> checkSlice(cut, slice, model))));
         try {
             CompletableFuture.allOf(checks.map(check -> CompletableFuture.runAsync(check, threads))

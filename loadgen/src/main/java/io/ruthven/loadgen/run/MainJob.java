@@ -11,6 +11,7 @@ import io.ruthven.loadgen.workload.IdFormat;
 import io.ruthven.loadgen.workload.KeyPattern;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -151,7 +152,7 @@ public final class MainJob implements AutoCloseable {
         Period period = new Period(
                 new Interval(planned.startNs(), endNs),
                 replicaCores,
- shardCores,
+                shardCores,
                 generatorCores,
                 leaderAfter.term() - leaderBefore.term(),
                 leaderAfter.checkpointPosition() > leaderBefore.checkpointPosition());
@@ -237,9 +238,21 @@ public final class MainJob implements AutoCloseable {
                 .map(sample -> new BenchmarkResults()
                         .put("position", sample.position())
                         .put("checksum", sample.checksum())
-                        .put("worker_ms", sample.workerIntervals().stream().map(interval -> interval.getDurationNs() / 1000 / 1e3).toList()))
+                        .put(
+                                "requested_at",
+                                Instant.now()
+                                        .minusNanos(System.nanoTime()
+                                                - sample.interval().startNs())
+                                        .toString())
+                        .put(
+                                "worker_ms",
+                                sample.workerIntervals().stream()
+                                        .map(interval -> interval.getDurationNs() / 1000 / 1e3)
+                                        .toList()))
                 .toList();
-        return cuts.isEmpty() ? new BenchmarkResults() : new BenchmarkResults().put("shard_cores", period.shardCores()).put("cuts", cuts);
+        return cuts.isEmpty()
+                ? new BenchmarkResults()
+                : new BenchmarkResults().put("shard_cores", period.shardCores()).put("cuts", cuts);
     }
 
     /** Returns the acknowledgement latency in {@code period}. The gateways must be stopped. */

@@ -10,4 +10,9 @@ import io.ruthven.loadgen.measure.Interval;
  * @param electionCount the increase of the leader's term
  */
 public record Period(
-        Interval interval, double replicaCores, double shardCores, double generatorCores, long electionCount, boolean hasCheckpoint) {}
+        Interval interval,
+        double replicaCores,
+        double shardCores,
+        double generatorCores,
+        long electionCount,
+        boolean hasCheckpoint) {}

@@ -1,6 +1,5 @@
 package io.ruthven.loadgen.run;
 
-import java.util.function.Supplier;
 import io.ruthven.loadgen.measure.Interval;
 import io.ruthven.loadgen.verify.Observation;
 import io.ruthven.loadgen.verify.ReferenceModel;
@@ -8,11 +7,18 @@ import io.ruthven.loadgen.verify.Verifier;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Requests and times cuts, and passes each to the verifier. Thread-safe. */
 public final class RiskClient {
     /** A cut, and the interval from its request to its verified delivery, as a whole and at each worker. */
-    public record Sample(Interval interval, long position, long rowCount, long byteCount, String checksum, List<Interval> workerIntervals) {}
+    public record Sample(
+            Interval interval,
+            long position,
+            long rowCount,
+            long byteCount,
+            String checksum,
+            List<Interval> workerIntervals) {}
 
     private final Target target;
     private final Verifier verifier;
@@ -34,7 +40,14 @@ public final class RiskClient {
             long startNs = System.nanoTime();
             Target.DeliveredCut cut = request.get();
             Sample sample = new Sample(
-                    Interval.since(startNs), cut.position(), cut.rowCount(), cut.byteCount(), cut.checksum(), cut.workerEndsNs().stream().map(endNs -> new Interval(startNs, endNs)).toList());
+                    Interval.since(startNs),
+                    cut.position(),
+                    cut.rowCount(),
+                    cut.byteCount(),
+                    cut.checksum(),
+                    cut.workerEndsNs().stream()
+                            .map(endNs -> new Interval(startNs, endNs))
+                            .toList());
             samples.add(sample);
             verifier.addObservation(new Observation("cut", cut.position(), model -> {
                 cut.check().accept(model);

@@ -1,14 +1,14 @@
 package io.ruthven.loadgen.run;
 
-import java.util.List;
-import java.util.function.Supplier;
 import io.ruthven.loadgen.traffic.FillSession;
 import io.ruthven.loadgen.verify.ReferenceModel;
 import io.ruthven.loadgen.workload.Book;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** A system under test: Ruthven, or a peer that it is compared with. Methods block and are thread-safe. */
 public interface Target {
@@ -19,8 +19,14 @@ public interface Target {
      * @param check compares every row with the model at {@code position}
      */
     record DeliveredCut(
-            long position, long rowCount, long byteCount, String checksum, List<Long> workerEndsNs, Consumer<ReferenceModel> check) {
-        public DeliveredCut(long position, long rowCount, long byteCount, String checksum, Consumer<ReferenceModel> check) {
+            long position,
+            long rowCount,
+            long byteCount,
+            String checksum,
+            List<Long> workerEndsNs,
+            Consumer<ReferenceModel> check) {
+        public DeliveredCut(
+                long position, long rowCount, long byteCount, String checksum, Consumer<ReferenceModel> check) {
             this(position, rowCount, byteCount, checksum, List.of(), check);
         }
     }

@@ -1,10 +1,10 @@
 package io.ruthven.loadgen.workload;
 
+import java.math.BigInteger;
+import java.time.LocalDate;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import java.math.BigInteger;
-import java.time.LocalDate;
 
 /**
  * The accounts, instruments, marks and position keys of a synthetic firm.
@@ -120,7 +120,9 @@ public final class Book {
     }
 
     public int getAccountId(int accountIndex) {
-        return selectedAccountIds != null ? selectedAccountIds[accountIndex] : computeId(seed + 3, firstAccountIndex + accountIndex, ID_SPACING);
+        return selectedAccountIds != null
+                ? selectedAccountIds[accountIndex]
+                : computeId(seed + 3, firstAccountIndex + accountIndex, ID_SPACING);
     }
 
     public int getInstrumentId(int instrumentIndex) {

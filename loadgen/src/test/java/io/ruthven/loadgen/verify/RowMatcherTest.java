@@ -37,7 +37,11 @@ class RowMatcherTest {
         RowMatcher matcher = RowMatcher.ofAccounts(model, new int[] {0, 2, 3});
         Arrays.stream(accountIndexes.split(" ")).mapToInt(Integer::parseInt).forEach(accountIndex -> {
             int row = book.getFirstRow(accountIndex);
-            matcher.matchRow(book.getAccountId(accountIndex), book.getInstrumentId(book.getInstrumentIndex(row)), model.getQuantity(row), model.getCash(row));
+            matcher.matchRow(
+                    book.getAccountId(accountIndex),
+                    book.getInstrumentId(book.getInstrumentIndex(row)),
+                    model.getQuantity(row),
+                    model.getCash(row));
         });
         matcher.matchEnd();
     }
