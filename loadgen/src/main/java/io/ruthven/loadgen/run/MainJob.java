@@ -247,7 +247,7 @@ public final class MainJob implements AutoCloseable {
                         .put(
                                 "worker_ms",
                                 sample.workerIntervals().stream()
-                                        .map(interval -> interval.getDurationNs() / 1000 / 1e3)
+                                        .map(interval -> Math.round(interval.getDurationNs() / 1e3) / 1e3)
                                         .toList()))
                 .toList();
         return cuts.isEmpty()
