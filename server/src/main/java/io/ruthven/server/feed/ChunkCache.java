@@ -20,9 +20,7 @@ final class ChunkCache {
         this.limits = limits;
     }
 
-    long getByteCount() {
-        return byteCount;
-    }
+    
 
     @Nullable
     FeedChunk findChunk(FeedOffset start) {

@@ -51,8 +51,7 @@ public final class ChangeExtractor {
     }
 
     private void extractFill(HistoryRecord record, ChangeSink sink) {
-        fill.readBody(
-                value.wrap(record.getBuffer(), record.getKeyOffset(), record.getKeyLength() + record.getValueLength()));
+        fill.readUncheckedExecution(value);
         requireVersion4(trailer.read(value).hasScales(), record);
         int quantityScale = trailer.getQuantityScale();
         int priceScale = trailer.getPriceScale();
@@ -63,7 +62,7 @@ public final class ChangeExtractor {
         multiplyCash(Decimals.getPowerOfTen(priceScale - fill.getPriceScale()));
         long key = RowKey.pack(fill.getAccountId(), fill.getInstrumentId());
         int scales = ChangeSink.packScales(quantityScale, quantityScale + priceScale + trailer.getMultiplierScale());
-        sink.addDelta(key, fill.getEpochDay(), scales, quantity, cashHigh, cashLow);
+        sink.addDelta(key, record.getTradeDate(), scales, quantity, cashHigh, cashLow);
         if (trailer.getFirstEpochDay() != ChangeDates.NO_DAY) {
             sink.addDelta(key, trailer.getFirstEpochDay(), scales, 0, 0, 0);
         }
