@@ -85,13 +85,14 @@ public final class FeedBenchmark {
                 .setQuantity(random.nextInt(1, 1000) * (random.nextBoolean() ? 1 : -1), 0)
                 .setPrice(random.nextInt(1, 50_000), 2)
                 .encode(command);
-        client.submit(command.getArray(), 0, command.getLength(), isSampled ? 1 : 0, (token, status, reason, position) -> {
-            if (status != Status.APPLIED) {
-                exitWithError("a fill is " + status + ": " + reason);
-            } else if (token == 1) {
-                fillAckTimesNs.put(position, System.nanoTime());
-            }
-        });
+        client.submit(
+                command.getArray(), 0, command.getLength(), isSampled ? 1 : 0, (token, status, reason, position) -> {
+                    if (status != Status.APPLIED) {
+                        exitWithError("a fill is " + status + ": " + reason);
+                    } else if (token == 1) {
+                        fillAckTimesNs.put(position, System.nanoTime());
+                    }
+                });
     }
 
     private void measureCatchUp(int subscriberCount, long staggerNs) {
@@ -103,11 +104,17 @@ public final class FeedBenchmark {
         }
         subscribers.forEach(subscriber -> subscriber.awaitArrivalNs(cutPosition));
         double seconds = (System.nanoTime() - startNs) / 1e9;
-        long byteCount = subscribers.stream().mapToLong(subscriber -> subscriber.byteCount).sum();
+        long byteCount = subscribers.stream()
+                .mapToLong(subscriber -> subscriber.byteCount)
+                .sum();
         System.out.printf(
                 Locale.ROOT,
                 "catch-up: %d positions, %d subscribers, %.2f s, %.1f million positions/s, %d MB%n",
-                cutPosition, subscriberCount, seconds, cutPosition / seconds / 1e6, byteCount >> 20);
+                cutPosition,
+                subscriberCount,
+                seconds,
+                cutPosition / seconds / 1e6,
+                byteCount >> 20);
     }
 
     private void measureTail(int fillsPerSecond, int seconds) {
@@ -141,7 +148,9 @@ public final class FeedBenchmark {
         System.out.printf(
                 Locale.ROOT,
                 "%s, from acknowledgement to subscriber: p50 %.2f ms, p99 %.2f ms%n",
-                subject, delaysMs[delaysMs.length / 2], delaysMs[delaysMs.length * 99 / 100]);
+                subject,
+                delaysMs[delaysMs.length / 2],
+                delaysMs[delaysMs.length * 99 / 100]);
     }
 
     private static CreateCut createCut() {

@@ -21,10 +21,12 @@ import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.server.security.Principal;
 import io.ruthven.server.sequencer.context.ReplicaListener;
+import io.ruthven.server.settings.ReplicaSettings;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -33,7 +35,7 @@ class FeedSubscriptionTest {
     private static final long CASH_PER_FILL = -10_000_000_000L;
 
     @AutoClose
-    private final InProcessCluster cluster = new InProcessCluster(ReplicaListener.NONE);
+    private InProcessCluster cluster = new InProcessCluster(ReplicaListener.NONE);
 
     @Test
     void everyChangeArrivesOnceThroughTheLossOfItsSource() {
@@ -118,6 +120,32 @@ class FeedSubscriptionTest {
         assertThat(awaitFailure(reader, beyondLog)).isEqualTo(ErrorCode.HISTORY_CONFLICT);
         assertThat(awaitFailure(reader, unknownSlice)).isEqualTo(ErrorCode.MALFORMED_REQUEST);
         assertThat(awaitFailure(InProcessCluster.GATEWAY, valid)).isEqualTo(ErrorCode.FORBIDDEN);
+    }
+
+    @Test
+    void subscriptionBeforeVersion4IsRefused() throws Exception {
+        AtomicInteger maxVersion = new AtomicInteger(3);
+        cluster.close();
+        cluster = new InProcessCluster(
+                ReplicaListener.NONE,
+                id -> ReplicaSettings.createSmall(InProcessCluster.RAFT_SETTINGS, id, 100_000)
+                        .withMaxStateMachineVersion(id == 3 ? maxVersion.get() : 4));
+        SubscribeToFeed fromOldFill = new SubscribeToFeed(new Watermark(applyFills(1), 0), 1, List.of(0));
+        assertThat(awaitFailure(InProcessCluster.READER, fromOldFill)).isEqualTo(ErrorCode.FAILED_PRECONDITION);
+
+        maxVersion.set(4);
+        cluster.stopReplica(3);
+        cluster.startReplica(3);
+        waitUntil(
+                "version 4 is active",
+                () -> cluster.getClient().getHistoryClient().findActiveVersion().orElse(0) == 4);
+
+        assertThat(awaitFailure(InProcessCluster.READER, fromOldFill)).isEqualTo(ErrorCode.FAILED_PRECONDITION);
+        FeedSubscription subscription = subscribe(new Watermark(applyFills(1), 0), new PageRecorder());
+        long lastPosition = applyFills(1);
+        waitUntil(
+                "a later subscription is current",
+                () -> subscription.getWatermark().position() >= lastPosition);
     }
 
     private ErrorCode awaitFailure(Principal principal, SubscribeToFeed request) throws Exception {

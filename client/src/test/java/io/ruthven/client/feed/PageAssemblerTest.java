@@ -18,11 +18,13 @@ class PageAssemblerTest {
     @Test
     void incompleteRangeIsDeliveredAsOnePage() {
         assertThat(assembler.acceptPage(createPage(9, false, 3, "ab"))).isNull();
-        assertThat(assembler.acceptPage(new FeedPage(4, 4, 2, true, List.of(), null))).isNull();
+        assertThat(assembler.acceptPage(new FeedPage(4, 4, 2, true, List.of(), null)))
+                .isNull();
         assertThat(assembler.acceptPage(createPage(9, false, 1, "c"))).isNull();
         assertThat(assembler.getWatermark()).isEqualTo(new Watermark(4, 2));
 
-        assertThat(formatSections(assembler.acceptPage(createPage(9, true, 3, "d")))).containsExactly("1:c", "3:abd");
+        assertThat(formatSections(assembler.acceptPage(createPage(9, true, 3, "d"))))
+                .containsExactly("1:c", "3:abd");
         assertThat(assembler.getWatermark()).isEqualTo(new Watermark(9, 2));
     }
 
@@ -33,13 +35,15 @@ class PageAssemblerTest {
         assembler.discardIncompleteRange();
 
         assembler.acceptPage(createPage(7, false, 3, "a"));
-        assertThat(formatSections(assembler.acceptPage(createPage(7, true, 3, "b")))).containsExactly("3:ab");
+        assertThat(formatSections(assembler.acceptPage(createPage(7, true, 3, "b"))))
+                .containsExactly("3:ab");
     }
 
     @ParameterizedTest
     @CsvSource({"3, 9, 2", "5, 9, 2", "4, 4, 2", "4, 3, 2", "4, 9, 1"})
     void pageThatDoesNotContinueTheWatermarkIsRefused(long afterPosition, long position, long term) {
-        FeedPage page = new FeedPage(afterPosition, position, term, true, createPage(9, true, 0, "a").sections(), null);
+        FeedPage page = new FeedPage(
+                afterPosition, position, term, true, createPage(9, true, 0, "a").sections(), null);
 
         assertThatThrownBy(() -> assembler.acceptPage(page)).isInstanceOf(MalformedDataException.class);
         assertThat(assembler.getWatermark()).isEqualTo(new Watermark(4, 2));
@@ -60,7 +64,8 @@ class PageAssemblerTest {
 
     private static List<String> formatSections(FeedPage page) {
         return page.sections().stream()
-                .map(section -> section.slice() + ":" + new String(section.array(), section.offset(), section.length(), US_ASCII))
+                .map(section -> section.slice() + ":"
+                        + new String(section.array(), section.offset(), section.length(), US_ASCII))
                 .toList();
     }
 }

@@ -36,7 +36,7 @@ public final class FillView {
     }
 
     /** Reads what follows the identity, without the checks that a fill has passed before it was recorded. */
-public void readUncheckedExecution(ByteReader reader) {
+    public void readUncheckedExecution(ByteReader reader) {
         accountId = reader.readVarInt(Integer.MAX_VALUE);
         instrumentId = reader.readVarInt(Integer.MAX_VALUE);
         int scales = reader.readVarInt(FillEncoder.SCALE_RADIX * FillEncoder.SCALE_RADIX - 1);
@@ -45,10 +45,10 @@ public void readUncheckedExecution(ByteReader reader) {
         quantity = reader.readSignedVarLong();
         price = reader.readSignedVarLong();
         timeOffset = reader.readSignedVarLong();
-}
+    }
 
-void readExecution(ByteReader reader) {
-readUncheckedExecution(reader);
+    void readExecution(ByteReader reader) {
+        readUncheckedExecution(reader);
         if (accountId == 0 || instrumentId == 0) {
             throw new MalformedDataException("account_id or instrument_id is 0");
         }

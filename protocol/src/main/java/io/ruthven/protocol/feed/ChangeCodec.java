@@ -1,8 +1,8 @@
 package io.ruthven.protocol.feed;
 
-import io.ruthven.protocol.Bytes;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.Bytes;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Attributes;
@@ -19,29 +19,37 @@ public record ChangeCodec(ByteWriter writer) implements ChangeSink {
     private static final int ACCOUNT = 3;
     private static final int ATTRIBUTES = 4;
 
-/** A delta of usual size in fixed-width fields, which take 3 bytes more than varints and a fraction of their time. */
-private static final int FIXED_DELTA = 5;
+    /** A delta of usual size in fixed-width fields, which take 3 bytes more than varints and a fraction of their time. */
+    private static final int FIXED_DELTA = 5;
 
-private static final int FIXED_DELTA_BYTES = 3 * Long.BYTES;
-private static final int DATE_SHIFT = Integer.SIZE;
-private static final int SCALES_SHIFT = Integer.SIZE + Short.SIZE;
+    private static final int FIXED_DELTA_BYTES = 3 * Long.BYTES;
+    private static final int DATE_SHIFT = Integer.SIZE;
+    private static final int SCALES_SHIFT = Integer.SIZE + Short.SIZE;
 
     @Override
     public void addDelta(long key, int tradeDate, int scales, long quantity, long cashHigh, long cashLow) {
         if (quantity != (int) quantity || cashHigh != cashLow >> 63 || tradeDate != (char) tradeDate) {
- writeKey(DELTA, key).writeSignedVarLong(tradeDate).writeShort(scales).writeSignedVarLong(quantity);
- writer.writeSignedVarLong(cashLow).writeSignedVarLong(cashHigh ^ (cashLow >> 63));
- return;
-}
-writer.reserve(1 + FIXED_DELTA_BYTES);
-byte[] array = writer.getArray();
-int offset = writer.getLength() + 1;
-array[offset - 1] = FIXED_DELTA;
-Bytes.putLong(array, offset, key);
-Bytes.putLong(array, offset + Long.BYTES, cashLow);
-Bytes.putLong(array, offset + 2 * Long.BYTES, Integer.toUnsignedLong((int) quantity) | (long) tradeDate << DATE_SHIFT | (long) scales << SCALES_SHIFT);
-writer.setLength(offset + FIXED_DELTA_BYTES);
-}
+            writeKey(DELTA, key)
+                    .writeSignedVarLong(tradeDate)
+                    .writeShort(scales)
+                    .writeSignedVarLong(quantity);
+            writer.writeSignedVarLong(cashLow).writeSignedVarLong(cashHigh ^ (cashLow >> 63));
+            return;
+        }
+        writer.reserve(1 + FIXED_DELTA_BYTES);
+        byte[] array = writer.getArray();
+        int offset = writer.getLength() + 1;
+        array[offset - 1] = FIXED_DELTA;
+        Bytes.putLong(array, offset, key);
+        Bytes.putLong(array, offset + Long.BYTES, cashLow);
+        Bytes.putLong(
+                array,
+                offset + 2 * Long.BYTES,
+                Integer.toUnsignedLong((int) quantity)
+                        | (long) tradeDate << DATE_SHIFT
+                        | (long) scales << SCALES_SHIFT);
+        writer.setLength(offset + FIXED_DELTA_BYTES);
+    }
 
     @Override
     public void removeRow(long key) {
@@ -68,7 +76,7 @@ writer.setLength(offset + FIXED_DELTA_BYTES);
             int tag = reader.readUnsignedByte();
             switch (tag) {
                 case FIXED_DELTA -> decodeFixedDelta(reader.getArray(), reader.skip(FIXED_DELTA_BYTES), sink);
-case DELTA -> decodeDelta(reader, sink);
+                case DELTA -> decodeDelta(reader, sink);
                 case REMOVAL -> sink.removeRow(readKey(reader));
                 case CLEARED_OPENING -> sink.clearOpening(readKey(reader), reader.readUnsignedShort());
                 case ACCOUNT -> sink.putAccount(Account.decode(reader));
@@ -79,12 +87,19 @@ case DELTA -> decodeDelta(reader, sink);
     }
 
     private static void decodeFixedDelta(byte[] array, int offset, ChangeSink sink) {
- long cash = Bytes.getLong(array, offset + Long.BYTES);
- long word = Bytes.getLong(array, offset + 2 * Long.BYTES);
- sink.addDelta(Bytes.getLong(array, offset), (char) (word >>> DATE_SHIFT), (int) (word >>> SCALES_SHIFT), (int) word, cash >> 63, cash);
-}
+        long cash = Bytes.getLong(array, offset + Long.BYTES);
+        long word = Bytes.getLong(array, offset + 2 * Long.BYTES);
+        int quantity = (int) word;
+        sink.addDelta(
+                Bytes.getLong(array, offset),
+                (char) (word >>> DATE_SHIFT),
+                (int) (word >>> SCALES_SHIFT),
+                quantity,
+                cash >> 63,
+                cash);
+    }
 
-private static void decodeDelta(ByteReader reader, ChangeSink sink) {
+    private static void decodeDelta(ByteReader reader, ChangeSink sink) {
         long key = readKey(reader);
         int tradeDate = (int) reader.readSignedVarLong();
         int scales = reader.readUnsignedShort();

@@ -87,15 +87,16 @@ class SliceVectorsTest {
         changes.putAccount(new Account(7, "a", ""));
         changes.setAttributes(7, new Attributes(List.of(new Attributes.Entry(1, "b"))));
         changes.addDelta(KEY, 1, 9 << 8, -1, 0, 5);
-changes.addDelta(KEY, 1 - (1 << 17), 9 << 8, -1, 0, 5);
+        changes.addDelta(KEY, 1 - (1 << 17), 9 << 8, -1, 0, 5);
         changes.clearOpening(KEY, 1);
         changes.removeRow(KEY);
         byte[] section = changes.writer().toByteArray();
         ByteWriter page = new ByteWriter();
         new FeedPage(4, 9, 2, true, List.of(new FeedPage.Section(3, section, 0, section.length)), null).encode(page);
         assertThat(HexFormat.of().formatHex(page.toByteArray()))
-                .isEqualTo("0409020101033a" + "0307016100" + "040701010162" + "052c010000070000000500000000000000ffffffff01000009" + "0007ac02fdff0f0009010a00" + "0207ac020100"
-                        + "0107ac02" + "00");
+                .isEqualTo("0409020101033a" + "0307016100" + "040701010162"
+                        + "052c010000070000000500000000000000ffffffff01000009" + "0007ac02fdff0f0009010a00"
+                        + "0207ac020100" + "0107ac02" + "00");
 
         ChangeCodec copy = new ChangeCodec(new ByteWriter());
         FeedPage.decode(new ByteReader(page.toByteArray())).sections().get(0).decodeChanges(copy);

@@ -20,8 +20,6 @@ final class ChunkCache {
         this.limits = limits;
     }
 
-    
-
     @Nullable
     FeedChunk findChunk(FeedOffset start) {
         return chunksOldestFirst.get(start);

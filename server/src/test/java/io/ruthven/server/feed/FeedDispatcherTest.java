@@ -92,7 +92,8 @@ class FeedDispatcherTest {
         subscribe(0, 1, List.of(0));
         for (int step = 0; step < 500; step++) {
             switch (random.nextInt(40)) {
-                case 0 -> subscribe(random.nextLong(state.getPosition()), 4, List.of(random.nextInt(4), random.nextInt(4)));
+                case 0 ->
+                    subscribe(random.nextLong(state.getPosition()), 4, List.of(random.nextInt(4), random.nextInt(4)));
                 case 1 -> applyCommand(createGroup(1 + random.nextInt(150)));
                 case 2 -> {
                     applyCommand(new CreateCut("cut-" + step, ""));
@@ -250,9 +251,7 @@ class FeedDispatcherTest {
 
     private static <T> T createProxy(Class<T> type, Function<Object[], Object> handler) {
         return type.cast(Proxy.newProxyInstance(
-                type.getClassLoader(),
-                new Class<?>[] {type},
-                (proxy, method, arguments) -> switch (method.getName()) {
+                type.getClassLoader(), new Class<?>[] {type}, (proxy, method, arguments) -> switch (method.getName()) {
                     case "equals" -> true;
                     default -> handler.apply(arguments);
                 }));
@@ -328,7 +327,9 @@ class FeedDispatcherTest {
             assertThat(position).isEqualTo(state.getPosition());
             assertThat(changesByAccount).isEqualTo(expected);
             assertThat(eventPositions)
-                    .isEqualTo(cutPositions.stream().filter(cut -> cut > afterPosition).toList());
+                    .isEqualTo(cutPositions.stream()
+                            .filter(cut -> cut > afterPosition)
+                            .toList());
         }
     }
 }

@@ -7,6 +7,7 @@ import io.ruthven.client.changes.ChangeCursor;
 import io.ruthven.client.changes.ChangeSubscription;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.AdvanceLogTime;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
@@ -14,7 +15,10 @@ import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
+import io.ruthven.protocol.command.StartSharding;
+import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.HistoryFilter;
+import io.ruthven.protocol.history.HistoryPage;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.RequestFailedException;
@@ -170,6 +174,21 @@ class HistoryServiceTest {
 
         assertThat(cached).isCompleted();
         assertThat(uncached).isNotDone();
+    }
+
+    @Test
+    void historyOmitsTheCommandsThatThePreviousReleaseCannotDecode() {
+        long firstPosition = state.getPosition() + 1;
+        applyCommand(new StartSharding(2));
+        applyCommand(new AdvanceLogTime());
+
+        CompletableFuture<byte[]> page =
+                startQuery(new Query.History(firstPosition, state.getPosition(), HistoryFilter.ofRows(0, 0, true)));
+        runPools(name -> true);
+
+        assertThat(HistoryPage.decode(page.join()).entries())
+                .extracting(HistoryEntry::command)
+                .containsExactly(new AdvanceLogTime());
     }
 
     private void followStream(ChangeCursor stream, Consumer<ChangeBatch> consumer) {
