@@ -2,7 +2,6 @@ package io.ruthven.shard;
 
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.transport.RequestConnection;
-import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.slice.SlicePiece;
 import io.ruthven.protocol.wire.Request;
@@ -36,7 +35,7 @@ final class RootAudit {
         RequestConnection current = getConnection();
         current.send(new Request.GetCutRoot(position), response -> {
             if (response instanceof Response.Data data) {
-                compareWithRoot(CutRoot.decode(new ByteReader(data.array(), data.offset(), data.length())), pieces);
+                compareWithRoot(CutRoot.fromChecksummedBytes(data.array(), data.offset(), data.length()), pieces);
             } else {
                 LOG.debug("Cut {} was not compared with its root: {}", position, response);
                 current.close("a request for a root has failed");
