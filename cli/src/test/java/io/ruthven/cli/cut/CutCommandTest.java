@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.cli.testing.ClusterFixture;
 import io.ruthven.cli.testing.CommandResult;
+import io.ruthven.cli.testing.FrameProxy;
 import io.ruthven.client.config.ClusterConfig;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 class CutCommandTest {
+    private static final int MIN_CHUNK_BYTES = 10_000;
     private static final String FILL_HEADER = "trade_date,source,fill_id,account_id,instrument_id,quantity,price\n";
     private static final int ROW_COUNT = 200 * 200;
 
@@ -205,9 +207,9 @@ class CutCommandTest {
     private CommandResult downloadThroughProxy(Function<byte[], List<byte[]>> fault) throws IOException {
         Path config = cluster.getCluster().getConfigFile();
         InetSocketAddress replica = ClusterConfig.load(config).getAddress(1);
-        try (ChunkProxy proxy = new ChunkProxy()) {
+        try (FrameProxy proxy = new FrameProxy()) {
             String properties = Files.readString(config)
-                    .replace(":" + replica.getPort(), ":" + proxy.startListening(replica, fault));
+                    .replace(":" + replica.getPort(), ":" + proxy.startListening(replica, MIN_CHUNK_BYTES, fault));
             Path proxyConfig = Files.writeString(config.resolveSibling("proxy.properties"), properties);
             return CommandResult.runCommand(
                     "cut",

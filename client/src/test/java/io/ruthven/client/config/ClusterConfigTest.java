@@ -24,6 +24,11 @@ class ClusterConfigTest {
             replica.2.address=host | expected host:port
             replica.2.address=192.0.2.1:1;tls=false | tls=false is allowed only if every address is a loopback address
             replica.1.http_address=0.0.0.0:2;tls=false | tls=false is allowed only if every address is a loopback address
+            shard.2.address=localhost:2 | setting shard.2.failure_domain is missing
+            shard.2.address=localhost:2;shard.2.failure_domain=a | at least 3 failure domains, one for each copy of a slice; found 1
+            shard.2.address=localhost:2;shard.2.failure_domain=a;shard.2.http_address=localhost:3 | has no HTTP port
+            slices=4 | a slice count of 4 requires shard servers
+            slices=3 | power of two up to 256, not 3
             0123456789abcdef | a line is not of the form name=value
             """)
     void namesFileAndInvalidSetting(String lines, String expected) throws IOException {
@@ -33,6 +38,32 @@ class ClusterConfigTest {
                 .isInstanceOf(ConfigException.class)
                 .hasMessageStartingWith(file.toString())
                 .hasMessageContaining(expected);
+    }
+
+    @Test
+    void parsesShardServersAndRefusesAnIdThatIsTaken() throws IOException {
+        String text = """
+                replica.1.address=localhost:1
+                shard.10.address=localhost:10
+                shard.10.failure_domain=c
+                shard.3.address=localhost:3
+                shard.3.failure_domain=a
+                shard.4.address=localhost:4
+                shard.4.failure_domain=b
+                """;
+        ClusterProperties properties = ClusterProperties.parse(text);
+
+        assertThat(properties.topology().shards())
+                .extracting(ShardAddress::getId)
+                .containsExactly(3, 4, 10);
+        assertThat(properties.topology().sliceCount()).isEqualTo(256);
+        assertThat(ClusterProperties.parse(properties.formatText())).isEqualTo(properties);
+        assertThatThrownBy(() -> ClusterProperties.parse(text + "learner.3.address=localhost:5"))
+                .hasMessage("ID 3 names both a learner and a shard server");
+        assertThatThrownBy(() -> ClusterProperties.parse(text.replace("shard.3.", "shard.1.")))
+                .hasMessageStartingWith("shard server ID 1 must be above 1");
+        assertThatThrownBy(() -> ClusterProperties.parse(text.replace("localhost:4", "192.0.2.1:4")))
+                .hasMessageContaining("every address is a loopback address");
     }
 
     @Test

@@ -1,4 +1,4 @@
-package io.ruthven.cli.cut;
+package io.ruthven.cli.testing;
 
 import io.ruthven.runtime.Connection;
 import io.ruthven.runtime.ConnectionHandler;
@@ -12,17 +12,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 
-/** Forwards frames to and from one replica, and replaces each large response, which is a chunk of rows. */
-final class ChunkProxy implements AutoCloseable {
-    private static final int MIN_CHUNK_BYTES = 10_000;
-
+/** Forwards frames to and from one replica, and replaces each response of at least {@code minFrameBytes}. */
+public final class FrameProxy implements AutoCloseable {
     private final Platform platform = new NioPlatform();
 
     private record Forwarder(Connection target, Function<byte[], List<byte[]>> fault) implements ConnectionHandler {
         @Override
         public void onFrame(byte[] buffer, int offset, int length) {
             byte[] frame = Arrays.copyOfRange(buffer, offset, offset + length);
-            for (byte[] forwarded : length < MIN_CHUNK_BYTES ? List.of(frame) : fault.apply(frame)) {
+            for (byte[] forwarded : fault.apply(frame)) {
                 target.send(forwarded, 0, forwarded.length);
             }
         }
@@ -33,15 +31,23 @@ final class ChunkProxy implements AutoCloseable {
         }
     }
 
-    /** Listens on a free port, which it returns. {@code fault} maps a chunk's frame to the frames to deliver. */
-    int startListening(InetSocketAddress replica, Function<byte[], List<byte[]>> fault) {
+    /** Listens on a free port, which it returns. {@code fault} maps such a response to the frames to deliver. */
+    public int startListening(InetSocketAddress replica, int minFrameBytes, Function<byte[], List<byte[]>> fault) {
         EventLoop loop = platform.startEventLoop("proxy", 0);
         for (int attemptCount = 1; ; attemptCount++) {
             int port = platform.getRandom().nextInt(5000, 10_000);
             try {
                 loop.listen(
                         new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
-                        client -> new Forwarder(loop.connect(replica, new Forwarder(client, fault)), List::of));
+                        client -> new Forwarder(
+                                loop.connect(
+                                        replica,
+                                        new Forwarder(
+                                                client,
+                                                frame -> frame.length < minFrameBytes
+                                                        ? List.of(frame)
+                                                        : fault.apply(frame))),
+                                List::of));
                 return port;
             } catch (UncheckedIOException e) {
                 if (attemptCount == 100) {
