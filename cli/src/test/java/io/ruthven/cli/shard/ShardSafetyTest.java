@@ -66,7 +66,7 @@ class ShardSafetyTest {
     static void startCluster() throws IOException {
         fixture = ClusterFixture.start(directory, SETTINGS);
         cluster = fixture.getCluster();
-        fixture.loadCsv("instruments", "instrument_id,symbol,quantity_scale\n1,ES,0\n")
+        fixture.loadCsv("instruments", "instrument_id,symbol,multiplier\n1,ES,1\n")
                 .assertExitStatus(0);
         fixture.loadCsv("accounts", "account_id,name\n1,original\n").assertExitStatus(0);
         fixture.loadCsv("marks", "instrument_id,mark\n1,2\n", "--marks-version", "close")

@@ -40,7 +40,8 @@ class ShardedCommandsTest {
                         .withLearnerCount(1)
                         .withShardCount(3)
                         .withSliceCount(4));
-        fixture.loadCsv("instruments", "instrument_id,symbol\n1,ES\n").assertExitStatus(0);
+        fixture.loadCsv("instruments", "instrument_id,symbol,multiplier\n1,ES,1\n")
+                .assertExitStatus(0);
         fixture.loadCsv("accounts", "account_id,name,desk\n1,alpha,macro\n2,beta,macro\n")
                 .assertExitStatus(0);
         fixture.loadCsv("marks", "instrument_id,mark\n1,2\n", "--marks-version", "close")
