@@ -40,6 +40,7 @@ public final class Simulation {
             case 0 -> runWithUpgrade(1, StateMachine.VERSION);
             case 1 -> runWithUpgrade(2, StateMachine.VERSION);
             case 2 -> runWithUpgrade(1, 2, StateMachine.VERSION);
+            case 3 -> runWithUpgrade(3, StateMachine.VERSION);
             default -> runPhases(List.of(() -> {}));
         };
     }

@@ -81,6 +81,23 @@ class UpgradeScenarioTest {
         auditCluster(workload);
     }
 
+    /** The restarted voters compute their digests from the rows, and the audit compares the checkpoints of all. */
+    @Test
+    void version4IsActivatedAfterVersion3UnderLoad() {
+        Workload workload = startAtVersion1();
+        for (int version = 3; version <= 4; version++) {
+            for (SimulatedReplica replica : replicas) {
+                assertThat(cluster.getModel().getVersion()).isLessThan(version);
+                replica.restartWithVersion(version);
+                awaitLeader();
+            }
+            submitReversal(workload);
+            assertThat(cluster.getModel().getVersion()).isEqualTo(version);
+        }
+
+        auditCluster(workload);
+    }
+
     /** Slow disks prolong the commit of the new version, and the client loses every response. */
     @Test
     void commandsSubmittedDuringTheActivationKeepTheirOrder() {

@@ -8,17 +8,12 @@ import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.Result;
-import io.ruthven.state.history.HistoryCursor;
-import io.ruthven.state.prepare.PreparedBatch;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongFunction;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** One state machine never restarts and takes no fast path. The other applies batches and is restored at each checkpoint. */
@@ -65,7 +60,7 @@ class DifferentialTest {
                     isLast ? List.<Command>of(new Checkpoint()) : generator.apply(reference.machine.getPosition())) {
                 generatedTypes.add(command.getType());
                 command.encode(batch);
-                Result result = applyWithoutFastPaths(reference, command);
+                Result result = reference.applyWithoutFastPaths(command);
                 expected.add(result);
                 if (command.getType() == CommandType.ALIASED_GROUP) {
                     aliasOutcomes.add(result.status() + " " + result.reason());
@@ -86,7 +81,7 @@ class DifferentialTest {
                 }
             }
         }
-        assertThat(readRecords(restored)).as("seed %d", seed).isEqualTo(readRecords(reference));
+        assertThat(restored.readRecords()).as("seed %d", seed).isEqualTo(reference.readRecords());
         restored.machine
                 .getCuts()
                 .streamRetainedCuts(0)
@@ -95,20 +90,5 @@ class DifferentialTest {
                 .forEach(position -> assertThat(restored.rebuildCut(position).getChecksum())
                         .as("seed %d, cut %d", seed, position)
                         .isEqualTo(reference.cuts.get(position).getChecksum()));
-    }
-
-    private static Result applyWithoutFastPaths(StateFixture state, Command command) {
-        PreparedBatch batch = StateFixture.parseBatch(command.toBytes());
-        state.machine.applyWithoutFastPaths(batch, StateFixture.PRINCIPAL);
-        return Objects.requireNonNull(batch.getResult(0));
-    }
-
-    private static List<String> readRecords(StateFixture state) {
-        HistoryCursor cursor = state.history.openCursor(1, state.machine.getPosition());
-        return Stream.generate(cursor::readNext)
-                .takeWhile(Objects::nonNull)
-                .map(record -> record.getPosition() + " "
-                        + HexFormat.of().formatHex(record.copy().getBuffer()))
-                .toList();
     }
 }

@@ -17,11 +17,13 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.cut.PartPool;
 import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.protocol.number.Int128;
+import io.ruthven.protocol.slice.Slices;
 import io.ruthven.rows.cut.CutRenderer;
 import io.ruthven.rows.cut.CutSource;
 import io.ruthven.rows.cut.RenderedCut;
@@ -43,15 +45,19 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -66,17 +72,19 @@ final class StateFixture implements StateListener {
     final NavigableMap<Long, byte[]> checkpoints = new TreeMap<>();
     final NavigableMap<Long, Cut> cuts = new TreeMap<>();
     final List<ChecksumReport> confirmedReports = new ArrayList<>();
+    final List<CutRoot> confirmedRoots = new ArrayList<>();
     StateMachine machine;
 
     StateFixture() {
         this(StateMachine.VERSION);
     }
 
-    StateFixture(int version) {
+    StateFixture(int version, Command... initialCommands) {
         machine = new StateMachine(history, new PositionStore(PositionSettings.createSmall(2), Runnable::run), 2);
         machine.setListener(this);
         machine.beginEntry(1, START_MICROS + 1_000_000);
         requireApplied(new Genesis(new UUID(1, 2), 42, version));
+        requireApplied(initialCommands);
         Commands.ACCOUNT_IDS.forEach(id -> requireApplied(new PutAccount(new Account(id, "account-" + id, ""))));
         Commands.INSTRUMENTS.forEach(instrument -> requireApplied(new PutInstrument(instrument)));
     }
@@ -115,6 +123,46 @@ final class StateFixture implements StateListener {
                 principal,
                 (status, position, reason) -> results.add(new Result(status, position, reason)));
         return results;
+    }
+
+    Result applyWithoutFastPaths(Command command) {
+        PreparedBatch batch = parseBatch(command.toBytes());
+        machine.applyWithoutFastPaths(batch, PRINCIPAL);
+        return Objects.requireNonNull(batch.getResult(0));
+    }
+
+    /** Returns the position and the bytes of each history record in an inclusive range. */
+    List<String> readRecords(long firstPosition, long lastPosition) {
+        HistoryCursor cursor = history.openCursor(firstPosition, lastPosition);
+        return Stream.generate(cursor::readNext)
+                .takeWhile(Objects::nonNull)
+                .map(record -> record.getPosition() + " " + HexFormat.of().formatHex(record.copy().getBuffer()))
+                .toList();
+    }
+
+    List<String> readRecords() {
+        return readRecords(1, machine.getPosition());
+    }
+
+    /** Evaluates the definition of the digests over the stored rows, in arbitrary precision. */
+    long[] computeDigestsFromRows() {
+        BigInteger modulus = BigInteger.TWO.pow(61).subtract(BigInteger.ONE);
+        LongFunction<BigInteger> hash = value -> BigInteger.valueOf((Slices.mixBits(value) >>> 4) + 1);
+        long[] digests = new long[Slices.BUCKET_COUNT];
+        machine.getPositions().scanRows(datedRows -> {
+            RowBatch rows = datedRows.getRows();
+            for (int row = 0; row < rows.getRowCount(); row++) {
+                int bucket = Slices.getBucket(rows.getAccountId(row));
+                BigInteger cash = new Int128(rows.getCashHigh(row), rows.getCashLow(row)).toBigInteger();
+                digests[bucket] = hash.apply(rows.getKey(row))
+                        .multiply(BigInteger.valueOf(rows.getQuantity(row)))
+                        .add(hash.apply(rows.getKey(row) + Long.MIN_VALUE).multiply(cash))
+                        .add(BigInteger.valueOf(digests[bucket]))
+                        .mod(modulus)
+                        .longValueExact();
+            }
+        });
+        return digests;
     }
 
     /** Returns the answer that admission gives without logging the command. */
@@ -281,7 +329,11 @@ final class StateFixture implements StateListener {
 
     @Override
     public void onCut(CutSource cut) {
-        cuts.put(cut.info().position(), renderCut(cut));
+        if (cut.info().formatVersion() == CreateCut.FORMAT_VERSION) {
+            cuts.put(cut.info().position(), renderCut(cut));
+        } else {
+            cut.discard();
+        }
     }
 
     @Override
@@ -299,6 +351,11 @@ final class StateFixture implements StateListener {
     @Override
     public void onChecksumConfirmed(ChecksumReport report) {
         confirmedReports.add(report);
+    }
+
+    @Override
+    public void onCutConfirmed(CutRoot root) {
+        confirmedRoots.add(root);
     }
 
     static StateMachine restoreMachine(byte[] checkpoint, FillHistory history, int shardCount) {

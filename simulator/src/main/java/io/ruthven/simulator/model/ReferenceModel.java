@@ -89,6 +89,7 @@ public final class ReferenceModel {
     private long version1OldestPosition;
 
     private int firstVersion;
+    private int version = 1;
 
     public long getPosition() {
         return position;
@@ -102,6 +103,10 @@ public final class ReferenceModel {
     /** Returns the position from which every past cut must be available. */
     public long getMaxOldestPosition() {
         return Math.max(deletedPosition, version1OldestPosition);
+    }
+
+    public int getVersion() {
+        return version;
     }
 
     public boolean isAtLeastVersion3() {
@@ -344,6 +349,7 @@ public final class ReferenceModel {
             }
             book.instruments.put(put.instrument().id(), put.instrument());
         } else if (command instanceof Genesis genesis) {
+            version = Math.max(version, genesis.stateMachineVersion());
             firstVersion = firstVersion == 0 ? genesis.stateMachineVersion() : firstVersion;
             if (book.isVersion1() && genesis.stateMachineVersion() > 2) {
                 marks.activateVersion3(endOfDayCuts.values());
