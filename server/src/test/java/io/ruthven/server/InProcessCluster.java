@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.client.config.ShardTopology;
 import io.ruthven.client.transport.Dialer;
 import io.ruthven.consensus.RaftSettings;
 import io.ruthven.consensus.ResumeRecord;
@@ -57,6 +58,7 @@ final class InProcessCluster implements AutoCloseable {
     private record RunningReplica(Platform platform, Replica replica) {}
 
     private final ReplicaListener listener;
+    private final ShardTopology topology;
     private final IntFunction<ReplicaSettings> settingsById;
     private final Map<Integer, InetSocketAddress> addresses = new TreeMap<>();
     private final Map<Integer, MemoryDirectory> disks = new TreeMap<>();
@@ -69,11 +71,22 @@ final class InProcessCluster implements AutoCloseable {
     private int fillCount;
 
     InProcessCluster(ReplicaListener listener) {
-        this(listener, id -> ReplicaSettings.createSmall(RAFT_SETTINGS, id, 100_000));
+        this(listener, ShardTopology.UNSHARDED);
+    }
+
+    /** Starts no shard server. Their principals can open sessions. */
+    InProcessCluster(ReplicaListener listener, ShardTopology topology) {
+        this(listener, id -> ReplicaSettings.createSmall(RAFT_SETTINGS, id, 100_000), topology);
     }
 
     InProcessCluster(ReplicaListener listener, IntFunction<ReplicaSettings> settingsById) {
+        this(listener, settingsById, ShardTopology.UNSHARDED);
+    }
+
+    private InProcessCluster(ReplicaListener listener, IntFunction<ReplicaSettings> settingsById, ShardTopology topology) {
         this.listener = listener;
+        this.topology = topology;
+        topology.shards().forEach(shard -> registerPrincipal(Principal.ofShard(shard.getId())));
         this.settingsById = settingsById;
         List.of(ADMINISTRATOR, GATEWAY, READER).forEach(this::registerPrincipal);
         for (int id = 1; id <= 3; id++) {
@@ -205,6 +218,6 @@ final class InProcessCluster implements AutoCloseable {
     }
 
     private ClusterConfig createConfig(Principal principal) {
-        return ClusterConfig.of(addresses, new Token(principal.name()));
+        return ClusterConfig.of(addresses, List.of(), topology, new Token(principal.name()));
     }
 }

@@ -32,6 +32,7 @@ import io.ruthven.server.sequencer.admission.Admission;
 import io.ruthven.server.sequencer.admission.InternalCommandProposer;
 import io.ruthven.server.sequencer.admission.MarksRestorer;
 import io.ruthven.server.sequencer.admission.Proposals;
+import io.ruthven.server.sequencer.admission.ShardedCutLimit;
 import io.ruthven.server.sequencer.admission.SubmissionCodec;
 import io.ruthven.server.sequencer.admission.SubmittedBatch;
 import io.ruthven.server.sequencer.apply.Applier;
@@ -68,8 +69,6 @@ public final class Sequencer {
 
     /** Limits the writes that a learner's credential can cause on the voters. */
     private static final long LEARNER_CHECKPOINT_INTERVAL_NS = 10_000_000_000L;
-
-    private static final long SHARDED_CUT_TIMEOUT_MICROS = 60_000_000;
 
     private record Subscriber(Outbox outbox, Consumer<LeaderNotice> onNotice) {}
 
@@ -395,16 +394,13 @@ public final class Sequencer {
         return refusal != null ? refusal : marksRestorer.findRefusal(batch.commands);
     }
 
-    /** A cut that shard servers have left unconfirmed for a minute no longer counts, so that it cannot block all later ones. */
     private boolean hasTooManyShardedCuts() {
-        if (!applier.isLoaded() || !applier.getState().isSharded()) {
-            return false;
-        }
-        long nowMicros = role.advanceTime();
-        return applier.getState().getCuts().getUnconfirmedCuts().stream()
-                        .filter(cut -> Math.abs(nowMicros - cut.timestampMicros()) < SHARDED_CUT_TIMEOUT_MICROS)
-                        .count()
-                >= environment.settings().cuts().maxCutsInProgress();
+        return applier.isLoaded()
+                && applier.getState().isSharded()
+                && ShardedCutLimit.isReached(
+                        applier.getState().getCuts().getUnconfirmedCuts(),
+                        role.advanceTime(),
+                        environment.settings().cuts().maxCutsInProgress());
     }
 
     /** Counts the unconfirmed cuts that need the archive if the past cut at the end of {@code batch} does, and else the others. */
