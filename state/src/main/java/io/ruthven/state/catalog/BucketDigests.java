@@ -11,15 +11,14 @@ import java.util.Arrays;
 public final class BucketDigests {
     private final long[] digests = new long[Slices.BUCKET_COUNT];
 
-    /** Adds a {@link RowDigest#computeRowTerm} of one of the account's rows. */
-    public void addTerm(int accountId, long term) {
-        int bucket = Slices.getBucket(accountId);
+    /** Adds a {@link RowDigest#computeRowTerm} of one of the bucket's rows. */
+    public void addTerm(int bucket, long term) {
         digests[bucket] = RowDigest.addTerms(digests[bucket], term);
     }
 
     /** Adds a row, or a change of one, in unscaled units. */
     public void addAmounts(int accountId, int instrumentId, long quantity, long cashHigh, long cashLow) {
-        addTerm(accountId, RowDigest.computeRowTerm(RowKey.pack(accountId, instrumentId), quantity, cashHigh, cashLow));
+        addTerm(Slices.getBucket(accountId), RowDigest.computeRowTerm(RowKey.pack(accountId, instrumentId), quantity, cashHigh, cashLow));
     }
 
     public void addAll(BucketDigests changes) {

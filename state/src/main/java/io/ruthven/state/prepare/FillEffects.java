@@ -6,7 +6,9 @@ import io.ruthven.protocol.history.ChangeDates;
 import io.ruthven.protocol.history.FillTrailer;
 import io.ruthven.protocol.number.Decimals;
 import io.ruthven.protocol.slice.RowDigest;
+import io.ruthven.protocol.slice.Slices;
 import io.ruthven.rows.collection.Prefetch;
+import io.ruthven.state.catalog.BucketDigests;
 import io.ruthven.state.history.RecordBatch;
 import java.util.Arrays;
 
@@ -22,11 +24,12 @@ public final class FillEffects implements RecordBatch {
     private static final int CASH_HIGH = 1;
     private static final int CASH_LOW = 2;
     private static final int INSTRUMENT_AND_RECORD_END = 3;
-    private static final int DIGEST_TERM = 4;
-    private static final int FIELD_COUNT = 5;
+    private static final int FIELD_COUNT = 4;
 
     private final ByteWriter records = new ByteWriter(0);
     private long[] fields = {};
+    private long[] digestTerms = {};
+    private byte[] buckets = {};
     private FillList fills;
     private int start;
     private int end;
@@ -65,17 +68,21 @@ public final class FillEffects implements RecordBatch {
         if (quantity == 0 || quantity == OVERFLOW || notional == OVERFLOW || factor == OVERFLOW) {
             return false;
         }
-        long key = RowKey.pack(fills.getAccountId(end), fills.getInstrumentId(end));
+        int accountId = fills.getAccountId(end);
+        int instrumentId = fills.getInstrumentId(end);
         long cashHigh = Math.multiplyHigh(notional, factor);
         long cashLow = notional * factor;
         int offset = (end++ - start) * FIELD_COUNT;
         if (offset == fields.length) {
             fields = Arrays.copyOf(fields, Math.max(2 * offset, FIELD_COUNT));
+            digestTerms = Arrays.copyOf(digestTerms, fields.length / FIELD_COUNT);
+            buckets = Arrays.copyOf(buckets, digestTerms.length);
         }
         fields[offset + QUANTITY] = quantity;
         fields[offset + CASH_HIGH] = cashHigh;
         fields[offset + CASH_LOW] = cashLow;
-        fields[offset + DIGEST_TERM] = RowDigest.computeRowTerm(key, quantity, cashHigh, cashLow);
+        digestTerms[offset / FIELD_COUNT] = RowDigest.computeRowTerm(RowKey.pack(accountId, instrumentId), quantity, cashHigh, cashLow);
+        buckets[offset / FIELD_COUNT] = (byte) Slices.getBucket(accountId);
         fields[offset + INSTRUMENT_AND_RECORD_END] = (long) instrument << Integer.SIZE;
         return true;
     }
@@ -105,6 +112,8 @@ public final class FillEffects implements RecordBatch {
     /** The caller must use the result. */
     long prefetchContents() {
         return Prefetch.loadRange(fields, 0, (end - start) * FIELD_COUNT)
+                + Prefetch.loadRange(digestTerms, 0, end - start)
+                + Prefetch.loadRange(buckets, 0, end - start)
                 + Prefetch.loadRange(records.getArray(), 0, records.getLength());
     }
 
@@ -124,8 +133,11 @@ public final class FillEffects implements RecordBatch {
         return getField(index, CASH_LOW);
     }
 
-    public long getDigestTerm(int index) {
-        return getField(index, DIGEST_TERM);
+    /** Adds the terms of the fills from {@code firstIndex} to {@code endIndex} exclusive. */
+    public void addDigestTerms(BucketDigests digests, int firstIndex, int endIndex) {
+        for (int index = firstIndex - start; index < endIndex - start; index++) {
+            digests.addTerm(Byte.toUnsignedInt(buckets[index]), digestTerms[index]);
+        }
     }
 
     @Override

@@ -159,13 +159,15 @@ public final class OverflowGuard {
         }
     }
 
-    /** Adds amounts that {@link #tryRaiseBounds} has accepted to the row of the fill at {@code index}. */
-    public void addFill(FillList fills, FillEffects effects, int index) {
-        int accountId = fills.getAccountId(index);
-        digests.addTerm(accountId, effects.getDigestTerm(index));
-        if (shards == null) {
+    /** Adds the fills from {@code start} to {@code end} exclusive, which {@link #tryRaiseBounds} has accepted. */
+    public void addFills(FillList fills, FillEffects effects, int start, int end) {
+        effects.addDigestTerms(digests, start, end);
+        if (shards != null) {
+            return;
+        }
+        for (int index = start; index < end; index++) {
             positions.addDelta(
-                    accountId,
+                    fills.getAccountId(index),
                     fills.getInstrumentId(index),
                     fills.getEpochDay(index),
                     effects.getQuantity(index),

@@ -98,7 +98,7 @@ public final class FillFastPath {
             return false;
         }
         markInstruments(fills, effects, index, index + 1);
-        addToRows(fills, effects, index, index + 1);
+        book.addFills(fills, effects, index, index + 1);
         counters.countFills(fills, index, index + 1, position, timestampMicros);
         return true;
     }
@@ -144,7 +144,7 @@ public final class FillFastPath {
         if (effects != batch.getEffects()) {
             markInstruments(batch.getFills(), effects, start, end);
         }
-        addToRows(batch.getFills(), effects, start, end);
+        book.addFills(batch.getFills(), effects, start, end);
         recorder.getRecentFills().addFills(batch, start, end, firstPosition);
         counters.countFills(
                 batch.getFills(), start, end, firstPosition, catalogs.getLog().getTimestampMicros());
@@ -155,13 +155,6 @@ public final class FillFastPath {
     private void markInstruments(FillList fills, FillEffects effects, int start, int end) {
         for (int index = start; index < end; index++) {
             book.markHasRows(effects.getInstrumentIndex(index), fills.getInstrumentId(index));
-        }
-    }
-
-    private void addToRows(FillList fills, FillEffects effects, int start, int end) {
-        for (int index = start; index < end; index++) {
-
-            book.addFill(fills, effects, index);
         }
     }
 }
