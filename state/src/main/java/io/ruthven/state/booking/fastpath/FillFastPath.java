@@ -63,7 +63,8 @@ public final class FillFastPath {
             return 0;
         }
         LogState log = catalogs.getLog();
-        commitFills(batch, effects, start, end, log.getPosition() + 1);
+        addToRows(batch, effects, start, end);
+        recordFills(batch, effects, start, end, log.getPosition() + 1);
         log.advancePosition(end - start);
         return end - start;
     }
@@ -85,8 +86,9 @@ public final class FillFastPath {
             }
             return false;
         }
+        addToRows(batch, effects, start, end);
         for (int index = start; index < end; index++) {
-            commitFills(batch, effects, index, index + 1, catalogs.getLog().getPosition());
+            recordFills(batch, effects, index, index + 1, catalogs.getLog().getPosition());
         }
         return true;
     }
@@ -139,12 +141,15 @@ public final class FillFastPath {
         return index;
     }
 
-    private void commitFills(PreparedBatch batch, FillEffects effects, int start, int end, long firstPosition) {
+    private void addToRows(PreparedBatch batch, FillEffects effects, int start, int end) {
         // A batch has effects only for instruments with rows.
         if (effects != batch.getEffects()) {
             markInstruments(batch.getFills(), effects, start, end);
         }
         book.addFills(batch.getFills(), effects, start, end);
+    }
+
+    private void recordFills(PreparedBatch batch, FillEffects effects, int start, int end, long firstPosition) {
         recorder.getRecentFills().addFills(batch, start, end, firstPosition);
         counters.countFills(
                 batch.getFills(), start, end, firstPosition, catalogs.getLog().getTimestampMicros());
