@@ -83,7 +83,8 @@ final class InProcessCluster implements AutoCloseable {
         this(listener, settingsById, ShardTopology.UNSHARDED);
     }
 
-    private InProcessCluster(ReplicaListener listener, IntFunction<ReplicaSettings> settingsById, ShardTopology topology) {
+    private InProcessCluster(
+            ReplicaListener listener, IntFunction<ReplicaSettings> settingsById, ShardTopology topology) {
         this.listener = listener;
         this.topology = topology;
         topology.shards().forEach(shard -> registerPrincipal(Principal.ofShard(shard.getId())));

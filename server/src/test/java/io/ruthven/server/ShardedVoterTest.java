@@ -38,7 +38,8 @@ import org.junit.jupiter.api.Test;
 class ShardedVoterTest {
     private static final List<Integer> SHARD_IDS = List.of(11, 12, 13);
     private static final UUID INCARNATION = new UUID(1, 1);
-    private static final SlicePiece EMPTY_PIECE = new SlicePiece(0, new PieceHash(1, 2, 3, 4), new SliceSummary(0, 0, 0));
+    private static final SlicePiece EMPTY_PIECE =
+            new SlicePiece(0, new PieceHash(1, 2, 3, 4), new SliceSummary(0, 0, 0));
 
     @AutoClose
     private final InProcessCluster cluster = new InProcessCluster(
@@ -46,7 +47,8 @@ class ShardedVoterTest {
             new ShardTopology(
                     SHARD_IDS.stream()
                             .map(id -> new ShardAddress(
-                                    new ReplicaAddress(id, PortReservation.getProcessWide().reserveAddress(), null),
+                                    new ReplicaAddress(
+                                            id, PortReservation.getProcessWide().reserveAddress(), null),
                                     "rack-" + id))
                             .toList(),
                     1));
@@ -66,13 +68,16 @@ class ShardedVoterTest {
     @Test
     void cutsThatAwaitShardServersAreLimitedUntilOneIsReleased() {
         RawSession reader = cluster.openLeaderSession(READER);
-        int maxCutCount = ReplicaSettings.createSmall(InProcessCluster.RAFT_SETTINGS, 1, 1).cuts().maxCutsInProgress();
+        int maxCutCount = ReplicaSettings.createSmall(InProcessCluster.RAFT_SETTINGS, 1, 1)
+                .cuts()
+                .maxCutsInProgress();
         long position = 0;
         for (int index = 0; index < maxCutCount; index++) {
             position = cluster.applyCommand(createCut("cut-" + index));
         }
 
-        assertThat(reader.findError(reader.createSubmit(createCut("refused").toBytes()))).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(reader.findError(reader.createSubmit(createCut("refused").toBytes())))
+                .isEqualTo(ErrorCode.OVERLOADED);
 
         cluster.applyCommand(new ReleaseCut(position));
         cluster.applyCommand(createCut("admitted"));

@@ -32,7 +32,8 @@ import org.junit.jupiter.api.Test;
 class ShardRulesTest {
     private static final int SLICE_COUNT = 256;
     private static final UUID INCARNATION = new UUID(7, 7);
-    private static final List<Integer> SLICES = IntStream.range(0, SLICE_COUNT).boxed().toList();
+    private static final List<Integer> SLICES =
+            IntStream.range(0, SLICE_COUNT).boxed().toList();
     private static final PieceHash HEADER_HASH = new PieceHash(1, 0, 0, 0);
     private static final PieceHash OTHER_HASH = new PieceHash(2, 0, 0, 0);
 
@@ -126,7 +127,8 @@ class ShardRulesTest {
         reportHeader();
         reportSlices(1, pieces);
 
-        assertThat(state.applyCommand(new RegisterShard(1, "rack", INCARNATION)).status()).isEqualTo(Status.DUPLICATE);
+        assertThat(state.applyCommand(new RegisterShard(1, "rack", INCARNATION)).status())
+                .isEqualTo(Status.DUPLICATE);
         reportSlices(2, pieces);
         assertThat(state.confirmedRoots).hasSize(1);
     }
@@ -190,14 +192,16 @@ class ShardRulesTest {
     private void takeCut() {
         cutCount++;
         position = state.requireApplied(
-                Commands.createFill("f" + cutCount, "1", "1"), new CreateCut("cut-" + cutCount, "", CutRoot.FORMAT_VERSION));
+                Commands.createFill("f" + cutCount, "1", "1"),
+                new CreateCut("cut-" + cutCount, "", CutRoot.FORMAT_VERSION));
         pieces = describeSlices();
     }
 
     private List<SlicePiece> describeSlices() {
         long[] digests = state.machine.getBucketDigests();
         return SLICES.stream()
-                .map(slice -> new SlicePiece(slice, new PieceHash(position, slice, 0, 0), new SliceSummary(1, digests[slice], 0)))
+                .map(slice -> new SlicePiece(
+                        slice, new PieceHash(position, slice, 0, 0), new SliceSummary(1, digests[slice], 0)))
                 .toList();
     }
 

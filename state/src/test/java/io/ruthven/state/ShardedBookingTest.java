@@ -30,8 +30,8 @@ import org.junit.jupiter.api.Test;
 /** What voters without rows decide. Accounts 1 and 2 lie in different slices. */
 class ShardedBookingTest {
     /** The largest quantity of STOCK that needs no read. A slice's allowance covers 1,024 of them. */
-    private static final BigDecimal MAX_QUANTITY =
-            BigDecimal.valueOf(SliceAllowances.MAX_MAGNITUDE - 1, Commands.INSTRUMENTS.get(0).quantityScale());
+    private static final BigDecimal MAX_QUANTITY = BigDecimal.valueOf(
+            SliceAllowances.MAX_MAGNITUDE - 1, Commands.INSTRUMENTS.get(0).quantityScale());
 
     private static final Result REFUSAL = Result.ofRejected(Reason.ROWS_ON_SHARD_SERVERS);
 
@@ -40,7 +40,8 @@ class ShardedBookingTest {
     @Test
     void changeAboveTheMaximumMagnitudeIsRefusedAndLeavesItsIdentityFree() {
         BigDecimal tooLarge = MAX_QUANTITY.add(MAX_QUANTITY.ulp());
-        assertThat(state.applyCommand(Fill.of(createId("f0"), 1, STOCK, tooLarge, BigDecimal.ONE))).isEqualTo(REFUSAL);
+        assertThat(state.applyCommand(Fill.of(createId("f0"), 1, STOCK, tooLarge, BigDecimal.ONE)))
+                .isEqualTo(REFUSAL);
 
         state.requireApplied(createLargeFill(0, 1));
     }
@@ -103,7 +104,8 @@ class ShardedBookingTest {
                 .join();
 
         assertThat(source.info()).isEqualTo(state.machine.getCuts().findCut(position));
-        assertThat(source.positions().toCompletableFuture().join().getRowCount()).isZero();
+        assertThat(source.positions().toCompletableFuture().join().getRowCount())
+                .isZero();
         assertThat(replay.getBucketDigests()).isEqualTo(state.machine.getBucketDigests());
     }
 

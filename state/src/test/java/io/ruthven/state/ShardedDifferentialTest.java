@@ -33,7 +33,8 @@ class ShardedDifferentialTest {
     private static final int COMMAND_COUNT = 400;
     private static final Set<Reason> REFUSALS =
             EnumSet.of(Reason.ROWS_ON_SHARD_SERVERS, Reason.UNSUPPORTED_WHEN_SHARDED);
-    private static final Set<CommandType> SHARD_TYPES = EnumSet.range(CommandType.START_SHARDING, CommandType.HEADER_REPORT);
+    private static final Set<CommandType> SHARD_TYPES =
+            EnumSet.range(CommandType.START_SHARDING, CommandType.HEADER_REPORT);
 
     private final Set<CommandType> generatedTypes = EnumSet.noneOf(CommandType.class);
     private final Set<CommandType> refusedTypes = EnumSet.noneOf(CommandType.class);
@@ -66,11 +67,13 @@ class ShardedDifferentialTest {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
             CommandGenerator generator = new CommandGenerator(seed);
             SplittableRandom random = new SplittableRandom(seed);
-            compareMachines(seed, position -> generator.generateCommands(position).stream()
-                    .map(command -> command instanceof Trade trade && random.nextInt(3) == 0
-                            ? new Group(List.of(trade), new AliasCheck(1, 0, "fg", random.nextInt(3), 0, true))
-                            : command)
-                    .toList());
+            compareMachines(
+                    seed,
+                    position -> generator.generateCommands(position).stream()
+                            .map(command -> command instanceof Trade trade && random.nextInt(3) == 0
+                                    ? new Group(List.of(trade), new AliasCheck(1, 0, "fg", random.nextInt(3), 0, true))
+                                    : command)
+                            .toList());
         }
         assertThat(refusedTypes)
                 .contains(
@@ -99,7 +102,9 @@ class ShardedDifferentialTest {
                 command.encode(batch);
                 expected.add(compareCommand(seed, command, sharded, unsharded));
                 if (command instanceof Checkpoint) {
-                    assertThat(restored.applyBytes(batch.toByteArray())).as("seed %d", seed).isEqualTo(expected);
+                    assertThat(restored.applyBytes(batch.toByteArray()))
+                            .as("seed %d", seed)
+                            .isEqualTo(expected);
                     assertThat(restored.checkpoints.lastEntry().getValue())
                             .as("seed %d", seed)
                             .isEqualTo(sharded.checkpoints.lastEntry().getValue());

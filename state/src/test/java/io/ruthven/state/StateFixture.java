@@ -136,7 +136,8 @@ final class StateFixture implements StateListener {
         HistoryCursor cursor = history.openCursor(firstPosition, lastPosition);
         return Stream.generate(cursor::readNext)
                 .takeWhile(Objects::nonNull)
-                .map(record -> record.getPosition() + " " + HexFormat.of().formatHex(record.copy().getBuffer()))
+                .map(record -> record.getPosition() + " "
+                        + HexFormat.of().formatHex(record.copy().getBuffer()))
                 .toList();
     }
 

@@ -18,7 +18,9 @@ public final class BucketDigests {
 
     /** Adds a row, or a change of one, in unscaled units. */
     public void addAmounts(int accountId, int instrumentId, long quantity, long cashHigh, long cashLow) {
-        addTerm(Slices.getBucket(accountId), RowDigest.computeRowTerm(RowKey.pack(accountId, instrumentId), quantity, cashHigh, cashLow));
+        addTerm(
+                Slices.getBucket(accountId),
+                RowDigest.computeRowTerm(RowKey.pack(accountId, instrumentId), quantity, cashHigh, cashLow));
     }
 
     public void addAll(BucketDigests changes) {

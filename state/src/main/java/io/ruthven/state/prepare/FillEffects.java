@@ -81,7 +81,8 @@ public final class FillEffects implements RecordBatch {
         fields[offset + QUANTITY] = quantity;
         fields[offset + CASH_HIGH] = cashHigh;
         fields[offset + CASH_LOW] = cashLow;
-        digestTerms[offset / FIELD_COUNT] = RowDigest.computeRowTerm(RowKey.pack(accountId, instrumentId), quantity, cashHigh, cashLow);
+        digestTerms[offset / FIELD_COUNT] =
+                RowDigest.computeRowTerm(RowKey.pack(accountId, instrumentId), quantity, cashHigh, cashLow);
         buckets[offset / FIELD_COUNT] = (byte) Slices.getBucket(accountId);
         fields[offset + INSTRUMENT_AND_RECORD_END] = (long) instrument << Integer.SIZE;
         return true;

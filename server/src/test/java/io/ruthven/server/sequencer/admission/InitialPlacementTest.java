@@ -22,13 +22,15 @@ class InitialPlacementTest {
     void copiesLieInDistinctDomainsAndAreBalanced(int shardCount, int domainCount, int sliceCount) {
         List<ShardAddress> shards = IntStream.rangeClosed(1, shardCount)
                 .mapToObj(id -> new ShardAddress(
-                        new ReplicaAddress(id, new InetSocketAddress("127.0.0.1", id), null), "rack-" + id % domainCount))
+                        new ReplicaAddress(id, new InetSocketAddress("127.0.0.1", id), null),
+                        "rack-" + id % domainCount))
                 .toList();
 
         List<Command> commands = InitialPlacement.createCommands(new ShardTopology(shards, sliceCount));
 
         assertThat(commands.get(0)).isEqualTo(new StartSharding(sliceCount));
-        List<AssignCopy> assignments = commands.stream().skip(1).map(AssignCopy.class::cast).toList();
+        List<AssignCopy> assignments =
+                commands.stream().skip(1).map(AssignCopy.class::cast).toList();
         for (int slice = 0; slice < sliceCount; slice++) {
             Integer copied = slice;
             assertThat(assignments)
@@ -38,7 +40,8 @@ class InitialPlacementTest {
                     .doesNotHaveDuplicates();
         }
         int maxCopyCount = (Slices.COPY_COUNT * sliceCount + shardCount - 1) / shardCount;
-        assertThat(assignments).allSatisfy(assignment -> assertThat(assignment.slices()).hasSizeLessThanOrEqualTo(maxCopyCount));
+        assertThat(assignments)
+                .allSatisfy(assignment -> assertThat(assignment.slices()).hasSizeLessThanOrEqualTo(maxCopyCount));
     }
 
     @Test

@@ -20,7 +20,8 @@ class ShardedCutLimitTest {
 
     @Test
     void cutWithATimeFarInTheFutureBlocksNothing() {
-        assertThat(ShardedCutLimit.isReached(List.of(createCut(3_600_000_000L)), 0, 1)).isFalse();
+        assertThat(ShardedCutLimit.isReached(List.of(createCut(3_600_000_000L)), 0, 1))
+                .isFalse();
     }
 
     private static CutInfo createCut(long timestampMicros) {
