@@ -9,6 +9,7 @@ import io.ruthven.protocol.command.AssignCopy;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.StartSharding;
 import io.ruthven.protocol.slice.Slices;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -22,7 +23,7 @@ class InitialPlacementTest {
     void copiesLieInDistinctDomainsAndAreBalanced(int shardCount, int domainCount, int sliceCount) {
         List<ShardAddress> shards = IntStream.rangeClosed(1, shardCount)
                 .mapToObj(id -> new ShardAddress(
-                        new ReplicaAddress(id, new InetSocketAddress("127.0.0.1", id), null),
+                        new ReplicaAddress(id, new InetSocketAddress(InetAddress.getLoopbackAddress(), id), null),
                         "rack-" + id % domainCount))
                 .toList();
 
