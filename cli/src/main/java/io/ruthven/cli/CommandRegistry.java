@@ -34,6 +34,7 @@ final class CommandRegistry {
             Map.entry("restore", "backup.RestoreCommand"),
             Map.entry("risk", "risk.RiskCommand"),
             Map.entry("server", "cluster.ServerCommand"),
+            Map.entry("source", "eod.SourceCommand"),
             Map.entry("status", "cluster.StatusCommand"),
             Map.entry("transfer-leadership", "cluster.TransferLeadershipCommand"),
             Map.entry("reset-log-time", "cluster.ResetLogTimeCommand"));

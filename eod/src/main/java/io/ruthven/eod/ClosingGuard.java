@@ -17,8 +17,8 @@ import java.util.stream.Collectors;
 
 /**
  * Decides which of the dates before an end of day may close. Closing refuses a source's backlog, and silence does not
- * tell a gateway that is down from one without trades. So a source has finished a date only if the last booking that it
- * sent has a later date, or if the operator says so.
+ * tell a gateway that is down from one without trades. So a source has finished a date only if it or the operator says so or, unless it is
+ * defined, if the last booking that it sent has a later date.
  */
 final class ClosingGuard {
 
@@ -38,6 +38,7 @@ final class ClosingGuard {
     private final Set<SourceActivity> observedActivities = new HashSet<>();
 
     private List<UnfinishedSource> unfinishedSources = List.of();
+    private DefinedSources definedSources = new DefinedSources(List.of());
     private long minHeapBytes = Long.MAX_VALUE;
 
     ClosingGuard(JobContext context, EndOfDayRequest request) {
@@ -53,6 +54,8 @@ final class ClosingGuard {
      */
     Optional<LedgerSummary> waitUntilIdle() {
         for (int intervalCount = 0; ; intervalCount++) {
+            // Before the summary, which then has every booking that precedes a source's statement.
+            definedSources = context.awaiter().await(DefinedSources.fetchSources(context.client()));
             LedgerSummary summary = context.readSummary();
             List<IntakeStatus> statuses =
                     context.awaiter().await(context.client().listIntakeStatuses());
@@ -124,15 +127,14 @@ final class ClosingGuard {
         if (unfinishedSources.isEmpty()) {
             return;
         }
-        String cause = "later-dated bookings do not rule out a backlog of "
-                + UnfinishedSource.describeSources(unfinishedSources);
+        String cause = "nothing rules out a backlog of " + UnfinishedSource.describeSources(unfinishedSources);
         context.onWarning()
                 .accept(
                         request.hasOption(Option.CONFIRM)
                                 ? "--confirm closes the dates before " + tradeDate + ", although " + cause
                                         + "; book any backlog with 'load fills --rebook-closed-dates'"
                                 : "dates before " + tradeDate + " stay open, because " + cause
-                                        + "; a later eod closes them once they do. " + describeRemedy());
+                                        + "; a later eod closes them once these have finished. " + describeRemedy());
     }
 
     /** Throws {@link EndOfDayException} if the earlier dates that are still open in {@code summary} endanger the heap. */
@@ -151,6 +153,9 @@ final class ClosingGuard {
     }
 
     private String describeRemedy() {
+        if (unfinishedSources.stream().allMatch(unfinished -> definedSources.isDefined(unfinished.source()))) {
+            return "If these sources have no backlog, run 'source finish' for each, and then eod again";
+        }
         return "If these sources have no backlog, run eod again, and for as long as they are silent, with --finished-sources "
                 + unfinishedSources.stream()
                         .map(unfinished -> Integer.toString(unfinished.source()))
@@ -163,7 +168,12 @@ final class ClosingGuard {
         List<Integer> knownSources = statuses.stream()
                 .flatMap(status -> status.knownSources().stream())
                 .toList();
-        return UnfinishedSource.listSources(summary, observedActivities, knownSources).stream()
+        Set<LocalDate> activeDates = new HashSet<>(listEndedDates(summary));
+        summary.sources().forEach(totals -> activeDates.add(totals.tradeDate()));
+        return definedSources
+                .listUnfinished(
+                        summary, UnfinishedSource.listSources(summary, observedActivities, knownSources), activeDates)
+                .stream()
                 .filter(unfinished -> unfinished.tradeDate().isBefore(tradeDate)
                         && unfinished.source() != FillId.BACK_OFFICE_SOURCE
                         && !request.finishedSources().contains(unfinished.source()))

@@ -10,11 +10,13 @@ import io.ruthven.protocol.command.CommitMarks;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.CreatePastCut;
 import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.command.DefineSource;
 import io.ruthven.protocol.command.DeleteHistory;
 import io.ruthven.protocol.command.DescribeCut;
 import io.ruthven.protocol.command.DismissPending;
 import io.ruthven.protocol.command.EndOfDay;
 import io.ruthven.protocol.command.Feature;
+import io.ruthven.protocol.command.FinishDate;
 import io.ruthven.protocol.command.FreezeDates;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.HeaderReport;
@@ -136,6 +138,8 @@ final class AdminCommandHandler {
                 selectResult(ledger.dismissPending(((DismissPending) command).amendmentId()), Reason.PENDING_NOT_FOUND);
             case GENESIS -> applyAction(() -> applyGenesis((Genesis) command));
             case CHECKPOINT -> applyAction(this::addCheckpoint);
+            case DEFINE_SOURCE -> new SourceRules(catalogs).defineSource((DefineSource) command);
+            case FINISH_DATE -> new SourceRules(catalogs).finishDate((FinishDate) command);
             case RESET_LOG_TIME -> applyAction(this::resetLogTime);
             case CHECKSUM_REPORT -> addReport((ChecksumReport) command);
             case DELETE_HISTORY, DELETE_UNUSED_HISTORY -> deleteHistory((DeleteHistory) command);
@@ -193,7 +197,7 @@ final class AdminCommandHandler {
             case FREEZE_DATES -> endOfDayRules.applyFreeze((FreezeDates) command);
             case CLOSE_DATES -> endOfDayRules.applyClosing((CloseDates) command);
             case RELEASE_CUT, SET_RETENTION, DELETE_HISTORY, CHECKPOINT, CHECKSUM_REPORT, DESCRIBE_CUT -> {}
-            case DELETE_UNUSED_HISTORY, RESEND, SLICE_REPORT, HEADER_REPORT -> {}
+            case DELETE_UNUSED_HISTORY, RESEND, DEFINE_SOURCE, FINISH_DATE, SLICE_REPORT, HEADER_REPORT -> {}
             case PUT_INSTRUMENT,
                     PUT_ACCOUNT,
                     CREATE_PAST_CUT,

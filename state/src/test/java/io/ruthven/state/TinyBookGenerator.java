@@ -19,6 +19,7 @@ import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.CreatePastCut;
+import io.ruthven.protocol.command.DefineSource;
 import io.ruthven.protocol.command.DeleteHistory;
 import io.ruthven.protocol.command.DescribeCut;
 import io.ruthven.protocol.command.DismissPending;
@@ -26,6 +27,7 @@ import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.Expiry;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.FinishDate;
 import io.ruthven.protocol.command.FreezeDates;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Group;
@@ -148,6 +150,8 @@ final class TinyBookGenerator {
                 new DescribeCut(position, new UUID(1, 2), StateFixture.START_MICROS, ""),
                 new AdvanceLogTime(),
                 new ResetLogTime(),
+                new DefineSource(1, LocalDate.of(2026, 3, 2), null),
+                new FinishDate(1, LocalDate.of(2026, 3, 2)),
                 new Resend(LocalDate.of(2026, 3, 3), 1, position, StateFixture.START_MICROS, 1, position),
                 new DismissPending(generateId(), "never sent"),
                 new RestoreMarks(name, 1, false, new byte[1]),

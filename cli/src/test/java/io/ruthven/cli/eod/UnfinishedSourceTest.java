@@ -15,9 +15,11 @@ import io.ruthven.eod.EndOfDayJob;
 import io.ruthven.eod.EndOfDayRequest;
 import io.ruthven.eod.JobContext;
 import io.ruthven.protocol.command.Cancel;
+import io.ruthven.protocol.command.DefineSource;
 import io.ruthven.protocol.command.Expiry;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.FinishDate;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Status;
@@ -31,6 +33,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -261,8 +264,66 @@ class UnfinishedSourceTest {
     }
 
     @Test
+    void keepsADateOpenForADefinedSourceThatHasNeverBooked() throws IOException {
+        cluster.runJson("source", "define", "--source=9", "--from-date", getDate(1));
+        runTradeDate(1);
+        restartCluster();
+        assertThat(runTradeDate(2)).isEmpty();
+        assertThat(warnings).singleElement().asString().contains("source 9 for 2026-03-01", "source finish");
+
+        applyCommands(client, createSource9Fill(1, "first"), createSource9Fill(3, "before the backlog"));
+        assertThat(runTradeDate(3))
+                .as("a later date does not finish a defined source's")
+                .isEmpty();
+
+        cluster.runJson("source", "finish", "--source=9", "--trade-date", getDate(2));
+        cluster.runJson("source", "finish", "--source=9", "--trade-date", getDate(1));
+        assertThat(runTradeDate(4)).containsExactly(getDate(1), getDate(2));
+        restartCluster();
+        assertThat(cluster.runJson("source", "list")
+                        .at("/sources/0/finished_date")
+                        .asString())
+                .isEqualTo("2026-03-02");
+    }
+
+    @Test
+    void definedSourceFinishesNeitherAnIdleWeekendNorDatesAfterItsLast() throws IOException {
+        applyCommands(client, new DefineSource(9, getDate(6), null), createSource9Fill(6, "friday"));
+        runTradeDate(6);
+        applyCommands(client, new FinishDate(9, getDate(6)));
+        assertThat(runTradeDate(9)).containsExactly(getDate(6));
+
+        assertThat(runTradeDate(10)).isEmpty();
+        applyCommands(client, new DefineSource(9, getDate(6), getDate(6)));
+        assertThat(runTradeDate(11)).containsExactly(getDate(9), getDate(10));
+    }
+
+    @Test
+    void gatewayFinishesOnlyItsOwnDefinedSourceAndNoFutureDate() {
+        applyCommands(client, new DefineSource(7, getDate(1), null), new DefineSource(9, getDate(1), null));
+        Path config = Path.of(cluster.runJson("credential", "issue", "venue", "--role=gateway", "--sources=8,9")
+                .get("config")
+                .asString());
+        try (RuthvenClient gateway = RuthvenClient.connect(config)) {
+            assertThat(Stream.of(
+                                    new FinishDate(9, getDate(1)),
+                                    new FinishDate(7, getDate(1)),
+                                    new FinishDate(8, getDate(1)),
+                                    new FinishDate(9, LocalDate.of(2140, 3, 1)),
+                                    new DefineSource(9, getDate(2), null))
+                            .map(command -> gateway.submit(command).join().reason()))
+                    .containsExactly(
+                            Reason.NONE,
+                            Reason.FORBIDDEN,
+                            Reason.UNDEFINED_SOURCE,
+                            Reason.DATE_IN_FUTURE,
+                            Reason.FORBIDDEN);
+        }
+    }
+
+    @Test
     @Tag("known-issue")
-    void keepsADateOpenForASourceThatHasNeverBooked() throws IOException {
+    void keepsADateOpenForAnUndefinedSourceThatHasNeverBooked() throws IOException {
         runTradeDate(1);
         runTradeDate(2);
         Reason reason = client.submit(createSource9Fill(1, "first")).join().reason();

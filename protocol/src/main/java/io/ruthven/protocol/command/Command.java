@@ -28,6 +28,8 @@ public sealed interface Command
                 DismissPending,
                 Genesis,
                 ResetLogTime,
+                DefineSource,
+                FinishDate,
                 Resend,
                 Checkpoint,
                 StartSharding,

@@ -42,6 +42,9 @@ public final class CommandPermissions {
                 || (command instanceof SliceReport report && report.shardId() != shardId)) {
             return false;
         }
+        if (command instanceof FinishDate finish) {
+            return allowsTrade(finish.source());
+        }
         return command instanceof Trade trade
                 ? allowsTrade(trade.id().source())
                 : allowedCategories.test(command.getType().getCategory());

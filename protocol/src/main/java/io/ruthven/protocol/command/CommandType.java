@@ -47,6 +47,8 @@ public enum CommandType {
     FREEZE_DATES(50, Category.ADMINISTRATION, 2),
     RESEND(51, Category.INTERNAL, 3),
     RESET_LOG_TIME(55, Category.ADMINISTRATION, 2),
+    DEFINE_SOURCE(60, Category.ADMINISTRATION, 4),
+    FINISH_DATE(61, Category.ADMINISTRATION, 4),
     START_SHARDING(70, Category.INTERNAL, 4),
     REGISTER_SHARD(71, Category.SHARD, 4),
     ASSIGN_COPY(72, Category.INTERNAL, 4),
@@ -117,7 +119,7 @@ public enum CommandType {
             case FILL, CANCEL, CORRECTION, GROUP, OPENING_POSITION, ADJUSTMENT, TRANSFER, EXPIRY, SPLIT -> true;
             case CHECKED_CANCEL, CHECKED_CORRECTION, DELIVERING_EXPIRY, REVERSAL -> true;
             case UPDATE_INSTRUMENT, UPDATE_ACCOUNT, QUANTITY_CANCEL, ALIASED_GROUP -> true;
-            case RETIREMENT, DELETE_UNUSED_HISTORY -> false;
+            case RETIREMENT, DELETE_UNUSED_HISTORY, DEFINE_SOURCE, FINISH_DATE -> false;
             case CREATE_CUT, RELEASE_CUT, SET_RETENTION, PIN_END_OF_DAY, FREEZE_DATES, CLOSE_DATES, DISMISS_PENDING ->
                 false;
             case PUT_INSTRUMENT, PUT_ACCOUNT, MARKS_CHUNK, COMMIT_MARKS, COMMIT_DATED_MARKS -> true;
@@ -173,6 +175,8 @@ public enum CommandType {
             case DISMISS_PENDING -> DismissPending.decodeBody(reader);
             case GENESIS -> Genesis.decodeBody(reader);
             case CHECKPOINT -> new Checkpoint();
+            case DEFINE_SOURCE -> DefineSource.decodeBody(reader);
+            case FINISH_DATE -> FinishDate.decodeBody(reader);
             case RESET_LOG_TIME -> new ResetLogTime();
             case START_SHARDING -> StartSharding.decodeBody(reader);
             case REGISTER_SHARD -> RegisterShard.decodeBody(reader);

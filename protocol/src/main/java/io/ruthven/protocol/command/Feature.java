@@ -14,6 +14,8 @@ public enum Feature {
     /** A cut may consist of a root and pieces. */
     CUT_FORMAT_2(4),
 
+    /** A source may be defined, and then states when it has finished a date. */
+    DEFINED_SOURCES(4),
     /** Accounts and instruments have named attributes. */
     ATTRIBUTES(4);
 

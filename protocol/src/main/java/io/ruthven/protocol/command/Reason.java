@@ -84,6 +84,7 @@ public enum Reason {
     STALE_INCARNATION("the incarnation is not the one that this shard server registered last", FORBIDDEN),
     SLICE_NOT_ASSIGNED("the slice does not exist, or the shard server has no copy of it", FORBIDDEN),
     DIGEST_MISMATCH("the row digest of a slice differs from that of the voters", CONTENTS_DIFFER),
+    UNDEFINED_SOURCE("the source is not defined; run 'source define' first", FORBIDDEN),
     ;
 
     private static final Reason[] VALUES = values();

@@ -52,7 +52,8 @@ public sealed interface Query {
         /** The position at which state machine version 1 ended. Requires version 3. */
         VERSION_2_POSITION,
         /** A {@code MarksDate} for each marks version in memory. */
-        MARKS_DATES;
+        MARKS_DATES,
+        DEFINED_SOURCES;
 
         private static final int TYPE = 2;
 

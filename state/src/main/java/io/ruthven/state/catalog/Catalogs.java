@@ -293,7 +293,7 @@ public final class Catalogs {
         closedDates.encode(writer);
         pending.encode(writer, log.getVersion());
         if (log.getVersion() >= 3) {
-            sources.encode(writer);
+            sources.encode(writer, log);
         }
         if (log.hasFeature(Feature.ROW_DIGESTS)) {
             digests.encode(writer);
@@ -325,7 +325,7 @@ public final class Catalogs {
         catalogs.closedDates = ClosedDates.decode(reader);
         catalogs.pending = PendingAmendments.decode(reader, log.getVersion());
         if (log.getVersion() >= 3) {
-            catalogs.sources = SourceCatalog.decode(reader);
+            catalogs.sources = SourceCatalog.decode(reader, log);
         }
         if (log.hasFeature(Feature.ROW_DIGESTS)) {
             catalogs.digests.decode(reader);

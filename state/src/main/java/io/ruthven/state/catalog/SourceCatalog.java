@@ -2,6 +2,8 @@ package io.ruthven.state.catalog;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.DefinedSource;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.Resend;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.rows.collection.PersistentMap;
@@ -9,17 +11,24 @@ import java.time.LocalDate;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What an end of day must know of the sources beyond their open dates' totals, from version 3 on. Immutable. */
 public final class SourceCatalog {
-    static final SourceCatalog EMPTY = new SourceCatalog(List.of(), new PersistentMap<>());
+    static final SourceCatalog EMPTY = new SourceCatalog(List.of(), new PersistentMap<>(), new PersistentMap<>());
 
     private final List<Integer> knownSources;
 
     /** The key is the epoch day above the source. */
     private final PersistentMap<Long, Resend> resends;
 
-    private SourceCatalog(List<Integer> knownSources, PersistentMap<Long, Resend> resends) {
+    private final PersistentMap<Integer, DefinedSource> definitions;
+
+    private SourceCatalog(
+            List<Integer> knownSources,
+            PersistentMap<Long, Resend> resends,
+            PersistentMap<Integer, DefinedSource> definitions) {
+        this.definitions = definitions;
         this.knownSources = knownSources;
         this.resends = resends;
     }
@@ -36,7 +45,23 @@ public final class SourceCatalog {
 
     public SourceCatalog withResend(Resend resend) {
         return new SourceCatalog(
-                knownSources, resends.put((resend.tradeDate().toEpochDay() << Short.SIZE) | resend.source(), resend));
+                knownSources,
+                resends.put((resend.tradeDate().toEpochDay() << Short.SIZE) | resend.source(), resend),
+                definitions);
+    }
+
+    /** Returns the defined sources in ascending order. */
+    public List<DefinedSource> getDefinitions() {
+        return List.copyOf(definitions.values());
+    }
+
+    public @Nullable DefinedSource findDefinition(int source) {
+        return definitions.get(source);
+    }
+
+    public SourceCatalog withDefinition(DefinedSource source) {
+        return new SourceCatalog(
+                knownSources, resends, definitions.put(source.definition().source(), source));
     }
 
     /** {@code statistics} are those from before the closing of the dates before {@code firstOpenDate}. */
@@ -48,22 +73,32 @@ public final class SourceCatalog {
                         .toList(),
                 getResends().stream()
                         .filter(resend -> !resend.tradeDate().isBefore(firstOpenDate))
-                        .toList());
+                        .toList(),
+                getDefinitions());
     }
 
-    void encode(ByteWriter writer) {
+    void encode(ByteWriter writer, LogState log) {
         writer.writeList(knownSources, (source, output) -> output.writeShort(source))
                 .writeList(getResends(), Resend::encodeBody);
+        if (log.hasFeature(Feature.DEFINED_SOURCES)) {
+            writer.writeList(getDefinitions(), DefinedSource::encode);
+        }
     }
 
-    static SourceCatalog decode(ByteReader reader) {
-        return of(reader.readList(ByteReader::readUnsignedShort), reader.readList(Resend::decodeBody));
+    static SourceCatalog decode(ByteReader reader, LogState log) {
+        return of(
+                reader.readList(ByteReader::readUnsignedShort),
+                reader.readList(Resend::decodeBody),
+                log.hasFeature(Feature.DEFINED_SOURCES) ? reader.readList(DefinedSource::decode) : List.of());
     }
 
-    private static SourceCatalog of(List<Integer> knownSources, List<Resend> resends) {
-        SourceCatalog catalog = new SourceCatalog(knownSources, new PersistentMap<>());
+    private static SourceCatalog of(List<Integer> knownSources, List<Resend> resends, List<DefinedSource> definitions) {
+        SourceCatalog catalog = new SourceCatalog(knownSources, new PersistentMap<>(), new PersistentMap<>());
         for (Resend resend : resends) {
             catalog = catalog.withResend(resend);
+        }
+        for (DefinedSource definition : definitions) {
+            catalog = catalog.withDefinition(definition);
         }
         return catalog;
     }

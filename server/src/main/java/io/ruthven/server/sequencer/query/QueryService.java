@@ -4,6 +4,7 @@ import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.command.DefinedSource;
 import io.ruthven.protocol.command.IdBlock;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.MarksDate;
@@ -244,6 +245,7 @@ public final class QueryService {
                 yield createValueSender(writer ->
                         writer.writeList(ReferenceQueries.findUnlistedActions(reference), UnlistedAction::encode));
             }
+            case DEFINED_SOURCES -> createListSender(state.getSources().getDefinitions(), DefinedSource::encode);
             case MARKS_DATES -> {
                 Supplier<List<MarksDate>> dates = state.getMarks().captureDates();
                 yield createValueSender(writer -> writer.writeList(dates.get(), MarksDate::encode));
