@@ -3,6 +3,7 @@ import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.changes.LiveBook;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutRoot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Times cuts from request to verified delivery, on a cluster that another process loads. Arguments: CONFIG
- * INTERVAL_MS COUNT DESIGN..., where a design is download, live-book or raw=HOST:PORT,HOST:PORT. Designs alternate
+ * INTERVAL_MS COUNT DESIGN..., where a design is download, format-2, live-book or raw=HOST:PORT,HOST:PORT. Designs alternate
  * within each interval. The system property warmUpCuts is the number of unmeasured cuts, after which the process
  * killPid, if set, is killed.
  */
@@ -65,10 +66,13 @@ final class PeriodicCuts {
         if (name.equals("download")) {
             return () -> cuts.createCut(createRequestId(), "").join();
         }
+        if (name.equals("format-2")) {
+            return () -> cuts.createCut(createRequestId(), "", CutRoot.FORMAT_VERSION).join();
+        }
         try (Cut first = cuts.createCut(createRequestId(), "").join()) {
             if (name.startsWith("raw=")) {
                 return new RawStreams(
-                        name.split("=")[1].split(","), first.getManifest().getFileLength());
+                        name.split("=")[1].split(","), first.getFileLength());
             }
             if (!name.equals("live-book")) {
                 throw new IllegalArgumentException("unknown design " + name);
