@@ -123,7 +123,7 @@ final class PeriodicCuts {
         return durationsMs;
     }
 
-    private static long countReadBytes() throws IOException {
+    static long countReadBytes() throws IOException {
         return Long.parseLong(
                 Files.readAllLines(Path.of("/proc/self/io")).get(0).split(" ")[1]);
     }
