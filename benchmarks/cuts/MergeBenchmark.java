@@ -30,11 +30,13 @@ final class MergeBenchmark {
         Cut cut = factory.get();
         System.out.println(cut.getRowCount() + " rows, " + cut.getFileLength() + " bytes");
         printTiming("verify the structure", factory::get);
-        printTiming("slice by slice, all threads", () -> IntStream.range(0, sliceCount).parallel().forEach(slice -> {
-            for (int index = 0; index < cut.getSliceChunkCount(slice); index++) {
-                cut.decodeSliceChunk(slice, index, ROWS.get());
-            }
-        }));
+        printTiming(
+                "slice by slice, all threads",
+                () -> IntStream.range(0, sliceCount).parallel().forEach(slice -> {
+                    for (int index = 0; index < cut.getSliceChunkCount(slice); index++) {
+                        cut.decodeSliceChunk(slice, index, ROWS.get());
+                    }
+                }));
         printTiming("key order, all threads, first pass", () -> decodeChunks(factory.get()));
         printTiming("key order, all threads, later pass", () -> decodeChunks(cut));
         printTiming("cursor", () -> {

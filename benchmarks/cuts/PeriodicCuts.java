@@ -67,12 +67,12 @@ final class PeriodicCuts {
             return () -> cuts.createCut(createRequestId(), "").join();
         }
         if (name.equals("format-2")) {
-            return () -> cuts.createCut(createRequestId(), "", CutRoot.FORMAT_VERSION).join();
+            return () -> cuts.createCut(createRequestId(), "", CutRoot.FORMAT_VERSION)
+                    .join();
         }
         try (Cut first = cuts.createCut(createRequestId(), "").join()) {
             if (name.startsWith("raw=")) {
-                return new RawStreams(
-                        name.split("=")[1].split(","), first.getFileLength());
+                return new RawStreams(name.split("=")[1].split(","), first.getFileLength());
             }
             if (!name.equals("live-book")) {
                 throw new IllegalArgumentException("unknown design " + name);

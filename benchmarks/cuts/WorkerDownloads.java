@@ -36,7 +36,8 @@ final class WorkerDownloads {
         System.exit(0);
     }
 
-    private void measureCut(String name, BiFunction<CutClient, SliceRange, CompletableFuture<Cut>> request) throws IOException {
+    private void measureCut(String name, BiFunction<CutClient, SliceRange, CompletableFuture<Cut>> request)
+            throws IOException {
         long startBytes = PeriodicCuts.countReadBytes();
         double durationMs = Timing.measureRun(() -> downloadSlices(request));
         System.out.printf(
@@ -46,7 +47,8 @@ final class WorkerDownloads {
 
     private void downloadSlices(BiFunction<CutClient, SliceRange, CompletableFuture<Cut>> request) {
         List<CompletableFuture<Cut>> downloads = IntStream.range(0, workers.size())
-                .mapToObj(index -> request.apply(workers.get(index), SliceRange.ofWorker(index, workers.size(), sliceCount)))
+                .mapToObj(index ->
+                        request.apply(workers.get(index), SliceRange.ofWorker(index, workers.size(), sliceCount)))
                 .toList();
         SliceCoverage coverage = new SliceCoverage();
         byteCount = 0;

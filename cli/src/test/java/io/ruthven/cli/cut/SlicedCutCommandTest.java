@@ -58,7 +58,10 @@ class SlicedCutCommandTest {
     void exportsAndDiffsAreEqualOnEveryTopology() throws IOException {
         for (String name : List.of("one-slice", "whole")) {
             assertThat(exportRows(name)).hasSize(ROW_COUNT).isEqualTo(exportRows("format-1"));
-            assertThat(runCommand("cut", "diff", getFile("format-1"), getFile(name), "--json").getJson().get("rows")).isEmpty();
+            assertThat(runCommand("cut", "diff", getFile("format-1"), getFile(name), "--json")
+                            .getJson()
+                            .get("rows"))
+                    .isEmpty();
         }
     }
 
@@ -68,7 +71,8 @@ class SlicedCutCommandTest {
             unsharded.runJson("cut", "get", verifyFiles(getFile(name)).get("position"), "--output", getFile("copy"));
             assertThat(getFile("copy")).hasSameBinaryContentAs(getFile(name));
         }
-        sharded.runJson("cut", "get", verifyFiles(getFile("whole")).get("position"), "--slices=3", "--output", getFile("copy"));
+        sharded.runJson(
+                "cut", "get", verifyFiles(getFile("whole")).get("position"), "--slices=3", "--output", getFile("copy"));
         assertThat(getFile("copy")).hasSameBinaryContentAs(getFile("3"));
     }
 
@@ -79,10 +83,12 @@ class SlicedCutCommandTest {
             rows.addAll(exportRows(slices, "--slices=" + slices));
         }
 
-        assertThat(rows.stream().sorted().toList()).isEqualTo(exportRows("whole").stream().sorted().toList());
+        assertThat(rows.stream().sorted().toList())
+                .isEqualTo(exportRows("whole").stream().sorted().toList());
         assertThat(exportRows("whole", "--slices=3")).isNotEmpty().isEqualTo(exportRows("3", "--slices=3"));
         assertThat(verifyFiles(getFile("3"), getFile("0-2"), getFile("4-7"))).isEqualTo(verifyFiles(getFile("whole")));
-        assertThat(verifyFiles(getFile("3"), "--slices=3").get("row_count").asInt()).isEqualTo(ROW_COUNT);
+        assertThat(verifyFiles(getFile("3"), "--slices=3").get("row_count").asInt())
+                .isEqualTo(ROW_COUNT);
         assertFailure(runCommand("cut", "verify", getFile("0-2"), getFile("4-7")), "slices 3-3 of cut");
         assertFailure(runCommand("cut", "verify", getFile("whole"), getFile("3")), "occurs twice");
     }
@@ -96,7 +102,14 @@ class SlicedCutCommandTest {
         assertFailure(runCommand("cut", "verify", file, "--slices=2-3"), message);
         assertFailure(runCommand("cut", "diff", getFile("whole"), file), message);
         assertFailure(runCommand("cut", "export", file, "--format=csv", "--output", getFile("refused")), message);
-        assertFailure(runCommand("reconcile", "--cut", file, "--positions", sharded.writeCsv("broker", "account_id,instrument_id,quantity\n")), message);
+        assertFailure(
+                runCommand(
+                        "reconcile",
+                        "--cut",
+                        file,
+                        "--positions",
+                        sharded.writeCsv("broker", "account_id,instrument_id,quantity\n")),
+                message);
         assertFailure(runCommand("cut", "diff", getFile("format-1"), file, "--slices=0"), "equal slice counts");
     }
 
@@ -128,19 +141,30 @@ class SlicedCutCommandTest {
 
     private static ClusterFixture startCluster(String name, LocalClusterSettings settings) throws IOException {
         ClusterFixture cluster = ClusterFixture.start(Files.createDirectory(directory.resolve(name)), settings);
-        loadLines(cluster, "instruments", "instrument_id,symbol,multiplier", 200, index -> (index + 1) + ",S" + index + ",10");
+        loadLines(
+                cluster,
+                "instruments",
+                "instrument_id,symbol,multiplier",
+                200,
+                index -> (index + 1) + ",S" + index + ",10");
         loadLines(cluster, "accounts", "account_id,name", 200, index -> (index + 1) + ",A" + index);
         loadLines(
                 cluster,
                 "fills",
                 "trade_date,source,fill_id,account_id,instrument_id,quantity,price",
                 ROW_COUNT,
-                row -> "2027-01-08,1,F" + row + "," + (1 + row / 200) + "," + (1 + row % 200) + "," + (1 + row) + ",1.5");
+                row -> "2027-01-08,1,F" + row + "," + (1 + row / 200) + "," + (1 + row % 200) + "," + (1 + row)
+                        + ",1.5");
         return cluster;
     }
 
-    private static void loadLines(ClusterFixture cluster, String kind, String header, int count, IntFunction<String> formatter) {
-        cluster.loadCsv(kind, IntStream.range(0, count).mapToObj(formatter).collect(Collectors.joining("\n", header + "\n", "\n")))
+    private static void loadLines(
+            ClusterFixture cluster, String kind, String header, int count, IntFunction<String> formatter) {
+        cluster.loadCsv(
+                        kind,
+                        IntStream.range(0, count)
+                                .mapToObj(formatter)
+                                .collect(Collectors.joining("\n", header + "\n", "\n")))
                 .assertExitStatus(0);
     }
 
@@ -156,7 +180,8 @@ class SlicedCutCommandTest {
 
     private static List<String> exportRows(String name, String... options) throws IOException {
         Path output = directory.resolve("rows.csv");
-        List<Object> command = new ArrayList<>(List.of("cut", "export", getFile(name), "--format=csv", "--output", output));
+        List<Object> command =
+                new ArrayList<>(List.of("cut", "export", getFile(name), "--format=csv", "--output", output));
         command.addAll(List.of(options));
         runCommand(command.toArray()).assertExitStatus(0);
         return Files.readAllLines(output).stream().skip(1).toList();

@@ -258,6 +258,7 @@ public final class CutClient implements AutoCloseable {
                 orderReplicas(position).stream().map(CutDownload.Replica::id).toList();
         int replicaCount = isNew ? countFastFollowers() : 1;
         List<List<Integer>> rankedIds = map.rankCopies();
+        // A shard server rebuilds nothing, so all copies are asked even for an old cut.
         PieceDownload.Plan plan = new PieceDownload.Plan(
                 position,
                 map.getSliceCount(),
@@ -267,7 +268,7 @@ public final class CutClient implements AutoCloseable {
                         ? new SourceSet(replicaIds, replicaCount)
                         : new SourceSet(
                                 selectKnownCopies(position, pieceIndex - CutRoot.FIRST_SLICE_PIECE, rankedIds),
-                                isNew ? Slices.COPY_COUNT : 1),
+                                Slices.COPY_COUNT),
                 computeRoundTimeoutNs(isNew),
                 getTimeoutNs());
         PieceDownload download =
