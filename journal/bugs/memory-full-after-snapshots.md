@@ -17,4 +17,7 @@ the collector counted the peak as live for good. An idle table did not even noti
 The first two were rejected without a measurement. Each tick of a sequencer at `memory_full` queues one step per table. A step moves at most 8 slabs
 (32 MB), because the sequencer may have to wait for the table's lock, and does nothing while a snapshot is open. One slab of free pages remains.
 
+**Check.** `bench --replicas 1 --rows 14000000 --accounts 200000 --set checkpoint_commands=400000` with a heap of 2 GB, one run each: 0.3.0
+made no progress for 20 s at 6.0 million rows, and this version loads and verifies all 14 million.
+
 Overlapping checkpoints can still reach the limit, and fills are then refused until they are written.

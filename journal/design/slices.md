@@ -44,7 +44,8 @@ The table is the voters' `PositionTable`.
 
 An update costs 0.5 to 0.9 µs, or 0.8 to 1.3 while a snapshot is open, and a new row 2.2 µs. The profile shows cache misses of the
 lookup; the two digest terms are about 2% of the samples. Three copies of a million fills per second therefore take about 2 cores
-of a cluster, and I did not tune this. A row takes 41 bytes. Recomputing a summary takes 41 to 50 ns per row, accounts included.
+of a cluster, and I did not tune this. On a voter's table of 2 million rows, three alternating runs gave 317 to 422 ns per delta
+without the summary and 302 to 474 with it; the noise hides the difference. A row takes 41 bytes. Recomputing a summary takes 41 to 50 ns per row, accounts included.
 
 ## Accounts, instruments and marks
 

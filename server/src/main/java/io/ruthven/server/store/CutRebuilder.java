@@ -112,9 +112,12 @@ final class CutRebuilder {
         RebuildQueue queue = needsArchive(state, position) ? archiveQueue : localQueue;
         StateMachine live = state.stateMachine();
         CutCatalog cuts = live.getCuts();
-        CompletableFuture<Long> rowCount = live.getPositions()
-                .takeSnapshot()
-                .thenApplyAsync(snapshot -> estimateRowCount(snapshot, cuts, position), queue.executor);
+        // The row count of a sharded cut is that of the shard servers.
+        CompletableFuture<Long> rowCount = live.isSharded()
+                ? CompletableFuture.completedFuture(0L)
+                : live.getPositions()
+                        .takeSnapshot()
+                        .thenApplyAsync(snapshot -> estimateRowCount(snapshot, cuts, position), queue.executor);
         Request<T> request =
                 new Request<>(live.getCheckpoints(), position, rowCount, replay, new CompletableFuture<>());
         queue.executor.execute(() -> {
