@@ -93,3 +93,17 @@ From an acknowledgement to the subscriber, with three replicas and six subscribe
 A marker skips the 2 ms interval and is still slower than a fill. These clusters were unsharded, so each marker also started a
 render on the source; I did not separate that from the cold code of a path that runs four times a second. At 500,000 fills/s the
 thread `feed` took a sixth of a core.
+
+## Failures
+
+One run each at 50,000 fills/s, with six subscribers that checked their digests at every marker. The figure is the longest delay
+from an acknowledgement to a subscriber. A run with all subscribers on a learner passed too.
+
+| Fault | Delay, ms |
+| --- | --- |
+| A follower that feeds half of them is killed | 29 |
+| The leader is killed | 50 |
+| That follower is paused for 3 s | 754 |
+
+The pause costs the silence timeout. With two followers, one of them feeds two of a slice's three copies for half of the slices, so a
+cut waits that long too. A shorter timeout needs more frequent heartbeats, or a subscriber that compares its position with the leader's.
