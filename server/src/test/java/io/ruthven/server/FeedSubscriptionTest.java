@@ -1,5 +1,6 @@
 package io.ruthven.server;
 
+import org.junit.jupiter.api.Tag;
 import static io.ruthven.server.InProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,6 +31,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class FeedSubscriptionTest {
     private static final long KEY = RowKey.pack(1, 1);
     private static final long CASH_PER_FILL = -10_000_000_000L;
