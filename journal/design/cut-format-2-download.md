@@ -21,7 +21,8 @@ Two errors in the first version:
 - The root had no checksum in transit. A damaged summary, or the hash of a slice that the worker does not fetch, would have changed the
   checksum that it reports. The answer now ends with the checksum.
 - `getCut` asked one copy of each slice, as it asks one replica for an old cut. With a paused shard server it took 2,042 to 2,053 ms
-  (4 runs), the timeout for a rebuild. Shard servers rebuild nothing, so it now asks all three. Revisit this when they do.
+  (4 runs), the timeout for a rebuild. Shard servers rebuild nothing, so it now asks all three, and takes 20 to 24 ms
+  (4 runs, without fills). Revisit this when they rebuild.
 
 ## Measurements
 
