@@ -29,15 +29,18 @@
     <module>risk</module>
     <module>eod</module>
     <module>fix-gateway</module>
+    <module>kafka</module>
     <module>loadgen</module>
     <module>cli</module>
     <module>simulator</module>
     <module>fault-tests</module>
+    <module>kafka-tests</module>
   </modules>
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <kafka.version>4.4.0</kafka.version>
     <tcnative.version>2.0.85.Final</tcnative.version>
   </properties>
 

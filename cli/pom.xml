@@ -32,6 +32,11 @@
     </dependency>
     <dependency>
       <groupId>io.ruthven</groupId>
+      <artifactId>ruthven-kafka</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.ruthven</groupId>
       <artifactId>ruthven-loadgen</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -52,6 +57,8 @@
   <properties>
     <!-- bin/ruthven sets a new directory for each build. -->
     <ruthven.lib.directory>${project.build.directory}/lib</ruthven.lib.directory>
+    <!-- Only the kafka command has these on its class path. release.xml lists them too. -->
+    <kafka.artifacts>kafka-clients,lz4-java,snappy-java,zstd-jni</kafka.artifacts>
     <!-- picocli assigns the annotated fields by reflection. -->
     <errorprone.exclusions>-Xep:ArrayRecordComponent:OFF -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.Spec</errorprone.exclusions>
   </properties>
@@ -97,7 +104,19 @@
             </goals>
             <configuration>
               <includeScope>runtime</includeScope>
+              <excludeArtifactIds>${kafka.artifacts}</excludeArtifactIds>
               <outputDirectory>${ruthven.lib.directory}</outputDirectory>
+            </configuration>
+          </execution>
+          <execution>
+            <id>kafka</id>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeArtifactIds>${kafka.artifacts}</includeArtifactIds>
+              <outputDirectory>${ruthven.lib.directory}/kafka</outputDirectory>
             </configuration>
           </execution>
         </executions>

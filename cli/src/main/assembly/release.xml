@@ -58,6 +58,21 @@
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
+      <excludes>
+        <exclude>*:kafka-clients</exclude>
+        <exclude>*:lz4-java</exclude>
+        <exclude>*:snappy-java</exclude>
+        <exclude>*:zstd-jni</exclude>
+      </excludes>
+    </dependencySet>
+    <dependencySet>
+      <outputDirectory>lib/kafka</outputDirectory>
+      <includes>
+        <include>*:kafka-clients</include>
+        <include>*:lz4-java</include>
+        <include>*:snappy-java</include>
+        <include>*:zstd-jni</include>
+      </includes>
     </dependencySet>
   </dependencySets>
 </assembly>

@@ -24,6 +24,7 @@ final class CommandRegistry {
             Map.entry("fix-gateway", "fix.FixGatewayCommand"),
             Map.entry("force-quorum", "cluster.ForceQuorumCommand"),
             Map.entry("init", "security.InitCommand"),
+            Map.entry("kafka", "kafka.KafkaCommand"),
             Map.entry("learner", "cluster.LearnerCommand"),
             Map.entry("load", "load.LoadCommand"),
             Map.entry("local", "local.LocalCommand"),

@@ -85,8 +85,9 @@ class ArchitectureTest {
         "risk, protocol csv export",
         "eod, protocol runtime client csv export risk",
         "fix, protocol runtime client csv",
+        "kafka, protocol client csv eod",
         "loadgen, protocol runtime client",
-        "cli, protocol runtime storage rows state client server shard http csv export risk eod fix loadgen"
+        "cli, protocol runtime storage rows state client server shard http csv export risk eod fix kafka loadgen"
     })
     void moduleUsesOnlyItsListedModules(String module, String allowedModules) {
         String[] allowedPackages = formatPackages(module + " " + allowedModules);
