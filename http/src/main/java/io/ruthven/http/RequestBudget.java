@@ -1,21 +1,45 @@
 package io.ruthven.http;
 
 import io.ruthven.protocol.wire.ErrorCode;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The threads, memory and CPU time that all requests share. A request that does not fit is refused at once. Thread-safe. */
 final class RequestBudget {
-    private static final int MAX_REQUEST_COUNT = 224;
-    private static final int MAX_HEALTH_CHECK_COUNT = 32;
+    /** Each kind of request has its own slots, which no other kind can exhaust. Their sum is below the limit of connections. */
+    enum Pool {
+        GENERAL(224),
+        /** Long polls, which hold a slot while nothing changes. */
+        CHANGES(224),
+        HEALTH_CHECKS(32);
+
+        private final int maxRequestCount;
+
+        Pool(int maxRequestCount) {
+            this.maxRequestCount = maxRequestCount;
+        }
+
+        static Pool fromPath(String path) {
+            return switch (path) {
+                case "/health", "/ready" -> HEALTH_CHECKS;
+                case "/v1/changes" -> CHANGES;
+                default -> GENERAL;
+            };
+        }
+    }
+
     private static final int MAX_MEMORY_BYTES = 128 << 20;
     /** A request may use this much without a reservation, so that large requests cannot exclude small ones. */
     private static final int UNRESERVED_BYTES = 128 << 10;
 
     private static final int MAX_CONCURRENT_PARSERS = 2;
 
-    private final Semaphore requests = new Semaphore(MAX_REQUEST_COUNT);
-    private final Semaphore healthChecks = new Semaphore(MAX_HEALTH_CHECK_COUNT);
+    private final Map<Pool, Semaphore> slotsByPool = Stream.of(Pool.values())
+            .collect(Collectors.toMap(pool -> pool, pool -> new Semaphore(pool.maxRequestCount)));
     private final Semaphore memoryBytes = new Semaphore(MAX_MEMORY_BYTES);
     private final Semaphore parsers = new Semaphore(MAX_CONCURRENT_PARSERS, true);
 
@@ -56,14 +80,11 @@ final class RequestBudget {
         }
     }
 
-    /** Health checks have their own pool, which no other request can exhaust. */
-    Reservation admitRequest(boolean isHealthCheck) {
-        Semaphore pool = isHealthCheck ? healthChecks : requests;
-        if (!pool.tryAcquire()) {
-            throw new ApiException(
-                    ErrorCode.OVERLOADED,
-                    (isHealthCheck ? MAX_HEALTH_CHECK_COUNT : MAX_REQUEST_COUNT) + " HTTP requests are in progress");
+    Reservation admitRequest(Pool pool) {
+        Semaphore slots = Objects.requireNonNull(slotsByPool.get(pool));
+        if (!slots.tryAcquire()) {
+            throw new ApiException(ErrorCode.OVERLOADED, pool.maxRequestCount + " HTTP requests are in progress");
         }
-        return new Reservation(pool);
+        return new Reservation(slots);
     }
 }

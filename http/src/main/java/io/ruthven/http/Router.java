@@ -24,7 +24,6 @@ import org.slf4j.LoggerFactory;
 final class Router {
     private static final Logger LOG = LoggerFactory.getLogger(Router.class);
     private static final Pattern TRAILING_POSITION = Pattern.compile("/\\d{1,18}$");
-    private static final Set<String> HEALTH_CHECK_PATHS = Set.of("/health", "/ready");
     private static final Map<String, String> RESPONSE_HEADERS = Map.of(
             "Cache-Control", "no-store",
             "X-Content-Type-Options", "nosniff",
@@ -74,7 +73,7 @@ final class Router {
             URI uri = parseUri(exchange);
             Principal principal = authenticator.authenticateRequest(exchange);
             Route route = findRoute(exchange, uri.getRawPath());
-            RequestBudget.Reservation reservation = budget.admitRequest(HEALTH_CHECK_PATHS.contains(uri.getRawPath()));
+            RequestBudget.Reservation reservation = budget.admitRequest(RequestBudget.Pool.fromPath(uri.getRawPath()));
             exchange.admitRequest();
             requestThreads.execute(() -> runRequest(exchange, route, principal, reservation));
         } catch (RuntimeException e) {
