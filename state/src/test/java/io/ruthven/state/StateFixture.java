@@ -330,10 +330,10 @@ final class StateFixture implements StateListener {
 
     @Override
     public void onCut(CutSource cut) {
-        if (cut.info().formatVersion() == CreateCut.FORMAT_VERSION) {
-            cuts.put(cut.info().position(), renderCut(cut));
-        } else {
+        if (machine.isSharded()) {
             cut.discard();
+        } else {
+            cuts.put(cut.info().position(), renderCut(cut));
         }
     }
 
