@@ -194,11 +194,14 @@ class CopyScenarioTest extends ThreeReplicaFixture {
         assertThat(reasons).containsOnly(Reason.CANCELLED);
     }
 
-    /** The cancel is admitted between two batches of the frame, so that only the later copies become ordinary commands. */
+    /**
+     * The cancel is admitted between two batches of the frame, so that only the later copies become ordinary commands.
+     * About one round in 15 has that schedule, so the rounds continue until one has had it.
+     */
     @Test
     void copiesBetweenNewFillsReportACancelFromItsPositionOn() {
         int dividedFrameCount = 0;
-        for (int round = 0; round < 10; round++) {
+        for (int round = 0; round < 10 || (dividedFrameCount == 0 && round < 200); round++) {
             List<Fill> booked = createFills(10);
             List<Result> originals = awaitResults(submitCommands(scenario.client, booked));
             List<Fill> frame = new ArrayList<>();
@@ -206,7 +209,7 @@ class CopyScenarioTest extends ThreeReplicaFixture {
                 frame.addAll(List.of(booked.get(index % 2), scenario.createFill()));
             }
             List<CompletableFuture<Result>> calls = submitCommands(dropCopy, frame);
-            cluster.runFor(Duration.ofNanos(round * 100_000L));
+            cluster.runFor(Duration.ofNanos(round % 10 * 100_000L));
             FillId id = booked.get(0).id();
             long cancelPosition = cluster.awaitResult(scenario.client.submitCommand(
                             new Cancel(new FillId(id.tradeDate(), id.source(), "cancel-" + round), id)))
