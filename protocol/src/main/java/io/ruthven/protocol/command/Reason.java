@@ -1,6 +1,7 @@
 package io.ruthven.protocol.command;
 
 import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.handshake.HandshakeMessage;
 import java.util.Locale;
 
 /** Why a command has its status. The declaration order is the wire code, so new constants go last. */
@@ -120,9 +121,11 @@ public enum Reason {
         return this == NONE ? "" : name().toLowerCase(Locale.ROOT);
     }
 
-    /** Returns the closest reason that a client of {@code protocolVersion} can decode. */
+    /** Returns the closest reason that a client of {@code protocolVersion} can decode. Release 0.3.0 ends at {@link #AMBIGUOUS_ALIAS}. */
     public Reason downgradeTo(int protocolVersion) {
-        return protocolVersion == 1 ? version1Substitute : this;
+        boolean isNewerThanClient =
+                protocolVersion < HandshakeMessage.PROTOCOL_VERSION && compareTo(AMBIGUOUS_ALIAS) > 0;
+        return protocolVersion == 1 || isNewerThanClient ? version1Substitute : this;
     }
 
     public String getDescription() {
