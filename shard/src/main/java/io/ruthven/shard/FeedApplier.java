@@ -11,13 +11,16 @@ import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.runtime.Clock;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Replays the feed from position 0 and then follows it. It hands pages to the row threads and markers to {@link
- * ShardCuts}, and pauses the feed while either is full.
+ * ShardCuts}. While a cut renders, later pages wait, because a change to a snapshot's rows would copy 7 KiB; see
+ * journal/design/shard-server.md.
  */
 final class FeedApplier implements FeedListener {
     private static final Logger LOG = LoggerFactory.getLogger(FeedApplier.class);
@@ -28,13 +31,14 @@ final class FeedApplier implements FeedListener {
     /** What a page counts against that limit, beyond its changes. */
     private static final int PAGE_OVERHEAD_BYTES = 4 << 10;
 
-    /** Each holds snapshots, and so a copy of every page of rows that has changed since. */
-    private static final int MAX_RENDERING_CUT_COUNT = 3;
-
-    /** A server that trails its source by more positions asks whether a cut is still needed. */
+    /** A server that trails its source by more positions, or by more cuts, asks whether a cut is still needed. */
     private static final long MAX_LIVE_LAG = 1_000_000;
 
-    private record Marker(FeedPage page, CutPhases phases) {}
+    private static final int MAX_LIVE_CUT_COUNT = 3;
+
+    /** {@code cutPhases} is null unless the page ends with a marker. */
+    private record QueuedPage(
+            FeedPage page, long byteCount, @Nullable CutPhases cutPhases) {}
 
     private final Clock clock;
     private final RegisterShard registration;
@@ -45,13 +49,17 @@ final class FeedApplier implements FeedListener {
     private final FeedSubscription subscription;
     private final long startNs;
 
-    /** A marker that waits for the selector's answer or for an earlier cut. */
-    private @Nullable Marker heldMarker;
+    private final Queue<QueuedPage> waitingPages = new ArrayDeque<>();
+    private int waitingCutCount;
 
-    private boolean isRefreshing;
-    private boolean isPaused;
+    /** Includes the pages that the row threads have not finished. */
     private long queuedBytes;
-    private int renderingCutCount;
+
+    /** Whether the pages wait for a render or for the selector's answer. */
+    private boolean isBlocked;
+
+    private boolean isPaused;
+    private long refreshedCutPosition;
     private long registrationPosition = Long.MAX_VALUE;
     private Watermark applied = Watermark.NONE;
 
@@ -104,12 +112,14 @@ final class FeedApplier implements FeedListener {
                 && other.shardId() == registration.shardId()) {
             checkIncarnation(other, page.position());
         }
-        if (event != null && event.isMarker()) {
-            admitMarker(new Marker(page, new CutPhases(clock)));
-        } else {
-            queuePage(page, null);
-        }
-        isPaused = !canAcceptPage();
+        boolean isMarker = event != null && event.isMarker();
+        long byteCount = PAGE_OVERHEAD_BYTES
+                + page.sections().stream().mapToLong(FeedPage.Section::length).sum();
+        waitingPages.add(new QueuedPage(page, byteCount, isMarker ? new CutPhases(clock) : null));
+        waitingCutCount += isMarker ? 1 : 0;
+        queuedBytes += byteCount;
+        dispatchPages();
+        isPaused = queuedBytes >= MAX_QUEUED_BYTES;
         return !isPaused;
     }
 
@@ -126,72 +136,57 @@ final class FeedApplier implements FeedListener {
         }
     }
 
-    private void admitMarker(Marker marker) {
-        long position = marker.page.position();
-        heldMarker = marker;
-        boolean isBehind = position < registrationPosition
-                || subscription.getSourcePosition() - position > MAX_LIVE_LAG
-                || renderingCutCount == MAX_RENDERING_CUT_COUNT;
-        if (isBehind && !selector.canSkipCut(position) && !selector.isCurrent(position)) {
-            isRefreshing = true;
-            selector.refreshCuts(() -> {
-                isRefreshing = false;
-                continueFeed();
+    private void dispatchPages() {
+        while (!isBlocked && !waitingPages.isEmpty()) {
+            QueuedPage next = waitingPages.element();
+            long position = next.page.position();
+            if (next.cutPhases != null && needsCutList(position)) {
+                refreshedCutPosition = position;
+                isBlocked = true;
+                selector.refreshCuts(this::unblockPages);
+                return;
+            }
+            waitingPages.remove();
+            waitingCutCount -= next.cutPhases != null ? 1 : 0;
+            CutPhases phases = selector.canSkipCut(position) ? null : next.cutPhases;
+            isBlocked = phases != null;
+            copies.applyPage(next.page, phases != null, snapshots -> {
+                applied = new Watermark(position, next.page.term());
+                if (phases != null) {
+                    cuts.renderCut(applied, snapshots, phases, this::unblockPages);
+                }
+                finishPage(next);
             });
-        } else {
-            releaseMarker();
         }
     }
 
-    private void releaseMarker() {
-        Marker marker = heldMarker;
-        if (marker == null || isRefreshing) {
-            return;
-        }
-        if (selector.canSkipCut(marker.page.position())) {
-            heldMarker = null;
-            queuePage(marker.page, null);
-        } else if (renderingCutCount < MAX_RENDERING_CUT_COUNT) {
-            heldMarker = null;
-            renderingCutCount++;
-            queuePage(marker.page, marker.phases);
-        }
+    private boolean needsCutList(long cutPosition) {
+        boolean isBehind = cutPosition < registrationPosition
+                || subscription.getSourcePosition() - cutPosition > MAX_LIVE_LAG
+                || waitingCutCount > MAX_LIVE_CUT_COUNT;
+        return isBehind
+                && cutPosition != refreshedCutPosition
+                && !selector.canSkipCut(cutPosition)
+                && !selector.isCurrent(cutPosition);
     }
 
-    /** {@code cutPhases} is null unless the page ends with a cut to render. */
-    private void queuePage(FeedPage page, @Nullable CutPhases cutPhases) {
-        long byteCount = PAGE_OVERHEAD_BYTES
-                + page.sections().stream().mapToLong(FeedPage.Section::length).sum();
-        queuedBytes += byteCount;
-        copies.applyPage(page, cutPhases != null, snapshots -> {
-            queuedBytes -= byteCount;
-            applied = new Watermark(page.position(), page.term());
-            if (cutPhases != null) {
-                cuts.renderCut(applied, snapshots, cutPhases, () -> {
-                    renderingCutCount--;
-                    continueFeed();
-                });
-            }
-            if (page.position() == registrationPosition) {
-                LOG.info(
-                        "Replayed the feed to position {} in {} ms",
-                        page.position(),
-                        (clock.getMonotonicNs() - startNs) / 1_000_000);
-            }
-            onApplied.run();
-            continueFeed();
-        });
+    private void unblockPages() {
+        isBlocked = false;
+        dispatchPages();
     }
 
-    private void continueFeed() {
-        releaseMarker();
-        if (isPaused && canAcceptPage()) {
+    private void finishPage(QueuedPage queued) {
+        queuedBytes -= queued.byteCount;
+        if (isPaused && queuedBytes < MAX_QUEUED_BYTES) {
             isPaused = false;
             subscription.resume();
         }
-    }
-
-    private boolean canAcceptPage() {
-        return heldMarker == null && queuedBytes < MAX_QUEUED_BYTES;
+        if (queued.page.position() == registrationPosition) {
+            LOG.info(
+                    "Replayed the feed to position {} in {} ms",
+                    registrationPosition,
+                    (clock.getMonotonicNs() - startNs) / 1_000_000);
+        }
+        onApplied.run();
     }
 }

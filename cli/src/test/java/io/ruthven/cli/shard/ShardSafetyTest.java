@@ -53,7 +53,7 @@ class ShardSafetyTest {
             LocalClusterSettings.DEFAULT.withReplicaCount(1).withShardCount(3).withSliceCount(4);
     private static final int VOTER_ID = 1;
     private static final int SHARD_ID = 2;
-    private static final long QUANTITY = 987_654_321;
+    private static final int QUANTITY = 987_654_321;
 
     @TempDir
     static Path directory;
@@ -89,7 +89,7 @@ class ShardSafetyTest {
 
     @Test
     void copyWithAnAlteredQuantityStopsServing() throws IOException {
-        assertAlteredFeedIsDetected(encodeSigned(QUANTITY), encodeSigned(QUANTITY + 1), "its row digest is");
+        assertAlteredFeedIsDetected(encodeQuantity(QUANTITY), encodeQuantity(QUANTITY + 1), "its row digest is");
     }
 
     /** The voters' digest does not cover accounts. */
@@ -218,8 +218,9 @@ class ShardSafetyTest {
         }
     }
 
-    private static String encodeSigned(long value) {
-        return new String(new ByteWriter().writeSignedVarLong(value).toByteArray(), ISO_8859_1);
+    /** Returns the bytes of {@code value} in a fixed-width delta. */
+    private static String encodeQuantity(int value) {
+        return new String(new ByteWriter().writeInt(value).toByteArray(), ISO_8859_1);
     }
 
     private static RuthvenClient connectAs(String principal) {
