@@ -23,6 +23,23 @@ One `feed` loop owns all control state and the client. It hands each page to eve
 slices, so the loop decodes no change. At most 24 MiB of pages wait; beyond that the loop stops reading the socket. Requests for parts pass
 through this loop to find their piece, and are answered from the render or bulk threads.
 
+## Changes wait while a cut renders
+
+The first version kept applying, as a voter must, with up to three snapshots open. Servers with 20 million rows in 256 slices then ran out of
+a 2,200 MB heap by their second cut. Each change to a snapshot's page copies 7 KiB, and the pool keeps those pages. But nothing on a shard
+server reads newer rows yet, and fills never wait for it, so later pages now wait in the queue until the render ends.
+
+10 million rows in 32 slices on each of 3 servers, 100,000 fills/s, a cut per second, two kept cuts; two alternating runs, all processes on 5 cores at a
+load average of 42 to 55:
+
+| | Peak resident memory of a server | Median cut |
+| --- | --- | --- |
+| Copy-on-write | 1,378 and 1,467 MB | 1,064 and 517 ms |
+| Changes wait (chosen) | 1,026 and 1,002 MB | 868 and 945 ms |
+
+The times are noise from the host, and were not repeated on a quiet one. The cost is real when a cut follows before the backlog is applied: in
+the starved runs, markers waited up to 370 ms, against 30 ms. Account reads on shard servers will need copy-on-write again, under a memory limit.
+
 ## Which cuts a late server renders
 
 Replaying an hour with a cut per second must not render 3,600 cuts, but skipping an unconfirmed cut can leave it unconfirmed for ever.
@@ -31,8 +48,8 @@ Replaying an hour with a cut per second must not render 3,600 cuts, but skipping
 - **One query at start** was the first plan. It fails for a server that was paused, and for a replay that takes minutes, during which
   hundreds of newer cuts appear.
 - **Chosen:** whenever the server is behind at a marker, it lists the cuts, at most once a second, and skips those that are confirmed and
-  not among the newest three. Behind means before its own registration, a million positions behind its source, or with three cuts still
-  rendering. A skippable cut stays skippable, so a stale answer costs only work. The role therefore also may list cuts.
+  not among the newest three. Behind means before its own registration, a million positions behind its source, or with more than three
+  cuts waiting. A skippable cut stays skippable, so a stale answer costs only work. The role therefore also may list cuts.
 
 Digests are compared at every marker, rendered or not: the summary is kept incrementally.
 
