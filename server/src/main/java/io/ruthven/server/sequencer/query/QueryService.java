@@ -128,6 +128,9 @@ public final class QueryService {
             responder.fail(
                     ErrorCode.FAILED_PRECONDITION,
                     "a sharded cluster does not support position reads; download the account's slice of a cut");
+        } else if (query instanceof Query.SliceMap && applier.getState().getClusterId() == null) {
+            // The entry of the first Genesis decides whether the cluster is sharded.
+            responder.fail(ErrorCode.UNAVAILABLE, "the new cluster has not logged its slice map yet");
         } else if (query instanceof Query.SliceMap) {
             createValueSender(applier.getState().getSliceMap()::encode).accept(channel);
         } else if (query instanceof Query.Positions positions) {
