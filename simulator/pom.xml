@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>io.ruthven</groupId>
+      <artifactId>ruthven-shard</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.ruthven</groupId>
       <artifactId>ruthven-eod</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -3,12 +3,12 @@ package io.ruthven.simulator;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Command;
-import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.CutPage;
 import io.ruthven.protocol.command.DismissPending;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.simulator.cluster.SimulatedClient;
 import io.ruthven.simulator.cluster.SimulatedCluster;
@@ -36,7 +36,7 @@ public final class FinalAudit {
         // A dismissal is not idempotent, so the client reports its rejection as unknown after any retry.
         commands.removeIf(DismissPending.class::isInstance);
         commands.add(generator.createFill());
-        commands.add(new CreateCut("audit-" + cluster.getModel().getPosition(), ""));
+        commands.add(cluster.createCutCommand("audit-" + cluster.getModel().getPosition()));
         requireDefiniteResults(commands);
         auditOldestCut();
         cluster.getReplicas().forEach(this::auditReplica);
@@ -57,7 +57,7 @@ public final class FinalAudit {
 
     /** Only a deletion that overtakes the request may refuse a cut at the oldest position that the cluster reports. */
     private void auditOldestCut() {
-        if (cluster.getModel().isVersion1()) {
+        if (cluster.getModel().isVersion1() || cluster.isSharded()) {
             return;
         }
         SimulatedClient client = cluster.startClient(ClientSettings.DEFAULT);
@@ -89,7 +89,8 @@ public final class FinalAudit {
 
     private void auditReplica(SimulatedReplica replica) {
         SimulatedClient client = cluster.startClient(ClientSettings.DEFAULT.withReplica(replica.getId()));
-        if (cluster.awaitResult(client.readPositions(1, 0, 0)).isEmpty()) {
+        if (cluster.awaitResult(client.readPositions(1, 0, 0)).isEmpty()
+                && !(cluster.isSharded() && client.getLastErrorCode() == ErrorCode.FAILED_PRECONDITION)) {
             throw new AssertionError("no progress: a read failed at " + replica);
         }
         ReferenceModel model = cluster.getModel();
@@ -101,7 +102,7 @@ public final class FinalAudit {
             throw new AssertionError("no progress: the list of cuts is unavailable at " + replica);
         }
         for (long position : model.getCutPositions()) {
-            if (cluster.awaitResult(client.fetchCut(position)).isEmpty() && !model.mayBeExpired(position)) {
+            if (cluster.awaitResult(client.fetchCut(position)).isEmpty() && !model.mayBeUnavailable(position)) {
                 throw new AssertionError("no progress: retained cut " + position + " is unavailable at " + replica);
             }
         }

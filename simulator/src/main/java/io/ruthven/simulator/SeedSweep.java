@@ -1,7 +1,9 @@
 package io.ruthven.simulator;
 
 import io.ruthven.simulator.fault.Fault;
+import io.ruthven.simulator.fault.ShardFault;
 import io.ruthven.simulator.trace.Counter;
+import io.ruthven.simulator.trace.ShardCounter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -17,12 +19,21 @@ import java.util.stream.Stream;
 public final class SeedSweep {
     private final Map<String, Long> counts = new LinkedHashMap<>();
     private final BiConsumer<Long, Throwable> failureHandler;
+    private final boolean isSharded;
     private long failureCount;
 
     /** {@code failureHandler} receives each failed seed, one at a time. */
     public SeedSweep(BiConsumer<Long, Throwable> failureHandler) {
+        this(false, failureHandler);
+    }
+
+    /** Runs {@link ShardedSimulation}s if {@code isSharded}. */
+    public SeedSweep(boolean isSharded, BiConsumer<Long, Throwable> failureHandler) {
+        this.isSharded = isSharded;
         this.failureHandler = failureHandler;
-        Stream.<Enum<?>>concat(Stream.of(Fault.values()), Stream.of(Counter.values()))
+        (isSharded
+                        ? Stream.<Enum<?>>concat(Stream.of(ShardFault.values()), Stream.of(ShardCounter.values()))
+                        : Stream.<Enum<?>>concat(Stream.of(Fault.values()), Stream.of(Counter.values())))
                 .forEach(event -> counts.put(event.name(), 0L));
     }
 
@@ -32,7 +43,7 @@ public final class SeedSweep {
                     "expected the arguments FIRST_SEED SEED_COUNT THREAD_COUNT, found " + List.of(arguments));
             System.exit(2);
         }
-        SeedSweep sweep = new SeedSweep((seed, failure) -> {
+        SeedSweep sweep = new SeedSweep(Boolean.getBoolean("simulator.sharded"), (seed, failure) -> {
             System.out.print("seed " + seed + " failed: ");
             failure.printStackTrace(System.out);
         });
@@ -59,7 +70,7 @@ public final class SeedSweep {
 
     private void runSeed(long seed) {
         try {
-            addCounts(new Simulation(seed).run().getCounts());
+            addCounts((isSharded ? new ShardedSimulation(seed).run() : new Simulation(seed).run()).getCounts());
         } catch (RuntimeException | Error failure) {
             reportFailure(seed, failure);
         }

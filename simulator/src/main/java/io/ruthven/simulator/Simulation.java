@@ -1,6 +1,7 @@
 package io.ruthven.simulator;
 
 import io.ruthven.client.ClientSettings;
+import io.ruthven.client.config.ShardTopology;
 import io.ruthven.consensus.RaftSettings;
 import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedReplica;
@@ -22,16 +23,23 @@ import org.jspecify.annotations.Nullable;
 
 /** One seed: a cluster with random settings runs a random workload under random faults, and is then audited. */
 public final class Simulation {
-    private static final Duration FAULT_PHASE = Duration.ofSeconds(3);
+    static final Duration FAULT_PHASE = Duration.ofSeconds(3);
     private static final List<Integer> VOTER_COUNTS = List.of(1, 3, 3, 3, 3, 3, 3, 3, 3, 5, 5, 5);
 
     private final SimulatedCluster cluster;
 
     public Simulation(long seed) {
-        Scheduler scheduler = new Scheduler(seed);
+        cluster = drawCluster(new Scheduler(seed), ShardTopology.UNSHARDED);
+    }
+
+    static SimulatedCluster drawCluster(Scheduler scheduler, ShardTopology topology) {
         SplittableRandom random = scheduler.getRandom();
-        cluster = new SimulatedCluster(
-                scheduler, scheduler.drawElement(VOTER_COUNTS), drawRaftSettings(random), 40 << random.nextInt(4));
+        return new SimulatedCluster(
+                scheduler,
+                scheduler.drawElement(VOTER_COUNTS),
+                drawRaftSettings(random),
+                40 << random.nextInt(4),
+                topology);
     }
 
     /** Throws {@link AssertionError} at the first violation. */

@@ -3,6 +3,7 @@ package io.ruthven.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.client.ClientSettings;
+import io.ruthven.client.config.ShardTopology;
 import io.ruthven.consensus.RaftSettings;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.CloseDates;
@@ -42,7 +43,12 @@ final class Scenario {
     final List<SimulatedReplica> followers;
 
     Scenario(int voterCount) {
-        cluster = new SimulatedCluster(new Scheduler(1), voterCount, RaftSettings.DEFAULT, CHECKPOINT_COMMAND_COUNT);
+        this(voterCount, ShardTopology.UNSHARDED);
+    }
+
+    Scenario(int voterCount, ShardTopology topology) {
+        cluster = new SimulatedCluster(
+                new Scheduler(1), voterCount, RaftSettings.DEFAULT, CHECKPOINT_COMMAND_COUNT, topology);
         cluster.bootstrap();
         workload = new Workload(cluster);
         client = cluster.startClient(ClientSettings.DEFAULT);

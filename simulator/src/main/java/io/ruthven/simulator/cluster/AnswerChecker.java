@@ -8,8 +8,11 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.history.HistoryPage;
 import io.ruthven.protocol.history.RowChange;
+import io.ruthven.protocol.slice.SliceRange;
+import io.ruthven.protocol.slice.Slices;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.protocol.wire.Query;
@@ -18,6 +21,7 @@ import io.ruthven.simulator.model.ReferenceModel;
 import io.ruthven.simulator.model.Row;
 import io.ruthven.simulator.platform.FrameInterceptor.SentFrame;
 import io.ruthven.simulator.trace.Counter;
+import io.ruthven.simulator.trace.ShardCounter;
 import io.ruthven.simulator.trace.Trace;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -43,6 +47,8 @@ final class AnswerChecker {
     private final OrderChecker orderChecker;
     private final Set<Long> appliedPositions = new HashSet<>();
     private final Map<Long, byte[]> cutFiles = new HashMap<>();
+    private final Map<Long, String> cutChecksums = new HashMap<>();
+    private final Set<String> cutRequestIds = new HashSet<>();
     private long acknowledgedPosition;
 
     AnswerChecker(ReferenceModel model, Trace trace) {
@@ -58,6 +64,11 @@ final class AnswerChecker {
     /** Returns the highest position in any client's results. */
     long getAcknowledgedPosition() {
         return acknowledgedPosition;
+    }
+
+    /** Returns whether no client has used {@code requestId} before. */
+    boolean recordCutRequest(String requestId) {
+        return cutRequestIds.add(requestId);
     }
 
     void checkResult(Command command, Result result) {
@@ -88,27 +99,56 @@ final class AnswerChecker {
 
     void checkAccountList(long minPosition, Versioned<List<Account>> answer) {
         checkPosition(minPosition, answer);
-        checkAccounts(answer.position(), answer.value());
+        checkAccounts(answer.position(), id -> true, answer.value());
         trace.countEvent(Counter.ACCOUNT_LIST_VERIFIED);
     }
 
-    void checkCut(long position, Cut cut) {
+    void checkCut(long position, SliceRange slices, Cut cut) {
         if (cut.getPosition() != position
                 || !model.findMarksVersion(position)
                         .equals(Optional.of(cut.getHeader().marksVersion()))) {
             throw new AssertionError("wrong cut header: " + cut.getHeader() + " for position " + position
                     + " with marks " + model.findMarksVersion(position));
         }
+        String firstChecksum = cutChecksums.computeIfAbsent(position, key -> cut.getChecksum());
+        if (!firstChecksum.equals(cut.getChecksum())) {
+            throw new AssertionError(
+                    "cut " + position + " has the checksums " + firstChecksum + " and " + cut.getChecksum());
+        }
+        if (!cut.getSlices().equals(slices)) {
+            throw new AssertionError("cut " + position + " has the slices " + cut.getSlices() + "; expected " + slices);
+        }
+        if (!cut.hasAllSlices()) {
+            checkPartialCut(cut);
+            return;
+        }
+        if (cut.getFormatVersion() == CutRoot.FORMAT_VERSION) {
+            trace.countEvent(ShardCounter.WHOLE_CUT_VERIFIED);
+        }
         byte[] file = encodeCut(cut);
         byte[] firstFile = cutFiles.putIfAbsent(position, file);
         if (firstFile == null) {
             checkRows("cut " + position, model.getRowsAt(position), Row.decodeRows(cut));
-            checkAccounts(position, cut.decodeAccounts());
+            checkAccounts(position, id -> true, cut.decodeAccounts());
         } else if (!Arrays.equals(firstFile, file)) {
             throw new AssertionError(
                     "two downloads of cut " + position + " differ at byte " + Arrays.mismatch(firstFile, file));
         }
         trace.countEvent(firstFile == null ? Counter.CUT_VERIFIED : Counter.CUT_FETCHED_AGAIN);
+    }
+
+    private void checkPartialCut(Cut cut) {
+        long position = cut.getPosition();
+        IntPredicate isSelected =
+                accountId -> cut.getSlices().containsSlice(Slices.getSlice(accountId, cut.getSliceCount()));
+        checkRows(
+                "slices " + cut.getSlices() + " of cut " + position,
+                model.getRowsAt(position).stream()
+                        .filter(row -> isSelected.test(row.accountId()))
+                        .toList(),
+                Row.decodeRows(cut));
+        checkAccounts(position, isSelected, cut.decodeAccounts());
+        trace.countEvent(ShardCounter.PARTIAL_CUT_VERIFIED);
     }
 
     /** The list has each retained cut up to its position once, in order, and nothing that is not a cut. */
@@ -151,7 +191,7 @@ final class AnswerChecker {
 
     void checkCutFailure(long position, Throwable failure) {
         ErrorCode code = RequestFailedException.fromCause(failure).getCode();
-        if ((code == ErrorCode.CUT_EXPIRED && !model.mayBeExpired(position))
+        if ((code == ErrorCode.CUT_EXPIRED && !model.mayBeUnavailable(position))
                 || (code == ErrorCode.CUT_NOT_FOUND && model.isCertainCut(position))) {
             throw new AssertionError("retained cut " + position + " is reported as " + code, failure);
         }
@@ -201,8 +241,10 @@ final class AnswerChecker {
         checkRows("read at position " + answer.position(), expected, actual);
     }
 
-    private void checkAccounts(long position, List<Account> actual) {
-        List<Account> expected = List.copyOf(model.getAccountsAt(position).values());
+    private void checkAccounts(long position, IntPredicate accountFilter, List<Account> actual) {
+        List<Account> expected = model.getAccountsAt(position).values().stream()
+                .filter(account -> accountFilter.test(account.id()))
+                .toList();
         if (!expected.equals(actual)) {
             throw new AssertionError(
                     "wrong accounts at position " + position + ": expected " + expected + ", found " + actual);

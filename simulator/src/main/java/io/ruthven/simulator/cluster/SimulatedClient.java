@@ -19,6 +19,7 @@ import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.HistoryFilter;
 import io.ruthven.protocol.history.HistoryPage;
+import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.protocol.wire.Query;
@@ -175,30 +176,60 @@ public final class SimulatedClient {
     }
 
     public CompletableFuture<Optional<Cut>> createCut(String requestId) {
-        return trackCut(requestId, getCutClient().createCut(requestId, ""));
+        return trackNewCut(requestId, getAllSlices(), getCutClient().createCut(requestId, ""));
+    }
+
+    public CompletableFuture<Optional<Cut>> createCut(String requestId, SliceRange slices) {
+        return trackNewCut(requestId, slices, getCutClient().createCut(requestId, "", slices));
+    }
+
+    /** A new cut follows everything that any client was told before the request. */
+    private CompletableFuture<Optional<Cut>> trackNewCut(
+            String requestId, SliceRange slices, CompletableFuture<Cut> call) {
+        long minPosition = checker.recordCutRequest(requestId) ? checker.getAcknowledgedPosition() : 0;
+        return trackCut(requestId, slices, minPosition, call);
     }
 
     public CompletableFuture<Optional<Cut>> createCutAt(String requestId, long position) {
-        return trackCut(requestId, getCutClient().createCutAt(requestId, position));
+        return trackCut(requestId, getAllSlices(), 0, getCutClient().createCutAt(requestId, position));
     }
 
     public CompletableFuture<Optional<Cut>> createCutAt(String requestId, Instant time) {
-        return trackCut(requestId, getCutClient().createCutAt(requestId, time));
+        return trackCut(requestId, getAllSlices(), 0, getCutClient().createCutAt(requestId, time));
     }
 
-    private CompletableFuture<Optional<Cut>> trackCut(String requestId, CompletableFuture<Cut> call) {
+    private CompletableFuture<Optional<Cut>> trackCut(
+            String requestId, SliceRange slices, long minPosition, CompletableFuture<Cut> call) {
         return trackCall(
                 call,
                 failure -> checker.checkCutFailure(cluster.getModel().findCutPosition(requestId), failure),
-                cut -> checker.checkCut(cluster.getModel().findCutPosition(requestId), cut));
+                cut -> {
+                    if (cut.getPosition() < minPosition) {
+                        throw new AssertionError("cut " + cut.getPosition() + " was requested after position "
+                                + minPosition + " was acknowledged");
+                    }
+                    checker.checkCut(cluster.getModel().findCutPosition(requestId), slices, cut);
+                });
     }
 
     public CompletableFuture<Optional<Cut>> fetchCut(long position) {
+        return trackFetch(position, getAllSlices(), getCutClient().getCut(position));
+    }
+
+    public CompletableFuture<Optional<Cut>> fetchCut(long position, SliceRange slices) {
+        return trackFetch(position, slices, getCutClient().getCut(position, slices));
+    }
+
+    private SliceRange getAllSlices() {
+        return SliceRange.ofAll(cluster.getTopology().sliceCount());
+    }
+
+    private CompletableFuture<Optional<Cut>> trackFetch(long position, SliceRange slices, CompletableFuture<Cut> call) {
         long startPosition = cluster.getModel().getPosition();
         return trackCall(
-                getCutClient().getCut(position),
+                call,
                 failure -> checker.checkFetchFailure(position, startPosition, failure),
-                cut -> checker.checkCut(position, cut));
+                cut -> checker.checkCut(position, slices, cut));
     }
 
     public CompletableFuture<Optional<Versioned<List<CutInfo>>>> listCuts() {

@@ -5,9 +5,13 @@ import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.client.config.ReplicaAddress;
+import io.ruthven.client.config.ShardAddress;
+import io.ruthven.client.config.ShardTopology;
 import io.ruthven.consensus.RaftSettings;
 import io.ruthven.history.HistorySettings;
 import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.handshake.Token;
 import io.ruthven.server.security.Principal;
 import io.ruthven.server.security.PrincipalRegistry;
@@ -58,6 +62,8 @@ public final class SimulatedCluster {
 
     private final List<LearnerAddress> learnerAddresses = new ArrayList<>();
     private final List<SimulatedReplica> learners = new ArrayList<>();
+    private final ShardTopology topology;
+    private final List<SimulatedShardServer> shards = new ArrayList<>();
     private PrincipalRegistry principals = PrincipalRegistry.EMPTY.withToken(
             new Principal(CLIENT_PRINCIPAL, Role.ADMINISTRATOR), new Token(CLIENT_PRINCIPAL));
     private @Nullable SimulatedArchive archive;
@@ -68,6 +74,17 @@ public final class SimulatedCluster {
     /** Starts replicas with empty disks. Each process start draws a new shard count. */
     public SimulatedCluster(
             Scheduler scheduler, int voterCount, RaftSettings raftSettings, int checkpointCommandCount) {
+        this(scheduler, voterCount, raftSettings, checkpointCommandCount, ShardTopology.UNSHARDED);
+    }
+
+    /** Also starts the shard servers of {@code topology}. */
+    public SimulatedCluster(
+            Scheduler scheduler,
+            int voterCount,
+            RaftSettings raftSettings,
+            int checkpointCommandCount,
+            ShardTopology topology) {
+        this.topology = topology;
         this.scheduler = scheduler;
         this.raftSettings = raftSettings;
         this.checkpointCommandCount = checkpointCommandCount;
@@ -81,6 +98,11 @@ public final class SimulatedCluster {
             principals = principals.withToken(Principal.ofReplica(id), new Token(host));
         }
         addresses.keySet().forEach(id -> replicas.add(new SimulatedReplica(this, id)));
+        for (ShardAddress shard : topology.shards()) {
+            Principal principal = Principal.ofShard(shard.getId());
+            principals = principals.withToken(principal, new Token(principal.name()));
+            shards.add(new SimulatedShardServer(this, shard));
+        }
     }
 
     /** Bootstraps the cluster as an operator does, and waits until every replica is ACTIVE. */
@@ -141,6 +163,29 @@ public final class SimulatedCluster {
 
     public List<SimulatedReplica> getLearners() {
         return Collections.unmodifiableList(learners);
+    }
+
+    public ShardTopology getTopology() {
+        return topology;
+    }
+
+    public boolean isSharded() {
+        return !shards.isEmpty();
+    }
+
+    public List<SimulatedShardServer> getShards() {
+        return Collections.unmodifiableList(shards);
+    }
+
+    public List<SimulatedShardServer> listShards(String failureDomain) {
+        return shards.stream()
+                .filter(shard -> shard.getFailureDomain().equals(failureDomain))
+                .toList();
+    }
+
+    /** Returns a request for a cut in the cluster's default format. */
+    public CreateCut createCutCommand(String requestId) {
+        return new CreateCut(requestId, "", isSharded() ? CutRoot.FORMAT_VERSION : CreateCut.FORMAT_VERSION);
     }
 
     /** Returns the voters. */
@@ -243,7 +288,7 @@ public final class SimulatedCluster {
 
     /** A principal's token is its name. */
     ClusterConfig createConfig(String principalName) {
-        return ClusterConfig.of(addresses, List.copyOf(learnerAddresses), new Token(principalName));
+        return ClusterConfig.of(addresses, List.copyOf(learnerAddresses), topology, new Token(principalName));
     }
 
     ReplicaSettings createSettings() {

@@ -10,7 +10,6 @@ import io.ruthven.simulator.platform.SimulatedProcess;
 import io.ruthven.simulator.workload.Workload;
 import io.ruthven.storage.file.MemoryDirectory;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -46,7 +45,7 @@ public final class FaultInjector {
     private final DiskFaults diskFaults;
     private final List<Fault> enabledFaults;
     private final long meanIntervalNs;
-    private final List<Runnable> pendingUndos = new ArrayList<>();
+    private final UndoSchedule undos;
     private boolean running;
 
     public FaultInjector(SimulatedCluster cluster, Workload workload) {
@@ -54,6 +53,7 @@ public final class FaultInjector {
         this.workload = workload;
         scheduler = cluster.getScheduler();
         random = cluster.getRandom();
+        undos = new UndoSchedule(scheduler);
         networkFaults = new NetworkFaults(cluster, workload);
         diskFaults = new DiskFaults(cluster);
         enabledFaults = Stream.generate(() -> scheduler.drawElement(List.of(Fault.values())))
@@ -74,8 +74,7 @@ public final class FaultInjector {
         cluster.getTrace().printEvent(() -> "FAULTS END");
         running = false;
         networkFaults.healPartition();
-        pendingUndos.forEach(Runnable::run);
-        pendingUndos.clear();
+        undos.runPendingUndos();
     }
 
     private void superviseReplica(SimulatedReplica replica) {
@@ -123,7 +122,7 @@ public final class FaultInjector {
     private boolean removeLearner(SimulatedReplica target, long durationNs) {
         if (target.isLearner()) {
             cluster.setLearnerRegistered(target.getId(), false);
-            scheduleUndo(4 * durationNs, () -> cluster.setLearnerRegistered(target.getId(), true));
+            undos.scheduleUndo(4 * durationNs, () -> cluster.setLearnerRegistered(target.getId(), true));
         }
         return target.isLearner();
     }
@@ -184,28 +183,28 @@ public final class FaultInjector {
 
     private void pauseProcess(SimulatedProcess process, long durationNs) {
         process.setPaused(true);
-        scheduleUndo(durationNs, () -> process.setPaused(false));
+        undos.scheduleUndo(durationNs, () -> process.setPaused(false));
     }
 
     private void throttleThreads(SimulatedProcess process, String namePrefix, long durationNs) {
         process.throttleThreads(namePrefix, random.nextLong(150_000_000));
-        scheduleUndo(durationNs, () -> process.throttleThreads(namePrefix, 0));
+        undos.scheduleUndo(durationNs, () -> process.throttleThreads(namePrefix, 0));
     }
 
     private void limitBandwidth(String host, long durationNs) {
         cluster.getNetwork().limitBandwidth(host, 20_000L << random.nextInt(4));
-        scheduleUndo(durationNs, () -> cluster.getNetwork().removeBandwidthLimit(host));
+        undos.scheduleUndo(durationNs, () -> cluster.getNetwork().removeBandwidthLimit(host));
     }
 
     private void makeFramesUnreliable(long durationNs) {
         cluster.getNetwork().setInterceptor(new UnreliableFrames(scheduler));
-        scheduleUndo(durationNs, () -> cluster.getNetwork().setInterceptor(FrameInterceptor.NONE));
+        undos.scheduleUndo(durationNs, () -> cluster.getNetwork().setInterceptor(FrameInterceptor.NONE));
     }
 
     /** Stops the replica between two arbitrary file operations, which a kill between two tasks cannot do. */
     private void failDisk(MemoryDirectory disk, long durationNs) {
         disk.failAfterMutations(random.nextInt(60));
-        scheduleUndo(durationNs, disk::clearFailure);
+        undos.scheduleUndo(durationNs, disk::clearFailure);
     }
 
     private void fillDisk(MemoryDirectory disk, long durationNs) {
@@ -213,12 +212,12 @@ public final class FaultInjector {
                 .mapToLong(name -> disk.openFile(name).getSize())
                 .sum();
         disk.setCapacityBytes(usedBytes + random.nextInt(4096 << random.nextInt(8)));
-        scheduleUndo(durationNs, () -> disk.setCapacityBytes(1L << 40));
+        undos.scheduleUndo(durationNs, () -> disk.setCapacityBytes(1L << 40));
     }
 
     private void fillMemory(SimulatedReplica target, long durationNs) {
         target.setMemoryLow(true);
-        scheduleUndo(durationNs, () -> target.setMemoryLow(false));
+        undos.scheduleUndo(durationNs, () -> target.setMemoryLow(false));
     }
 
     private void transferLeadership(SimulatedReplica target) {
@@ -228,16 +227,7 @@ public final class FaultInjector {
     }
 
     private boolean scheduleUndoIfPresent(long delayNs, Optional<Runnable> undo) {
-        undo.ifPresent(action -> scheduleUndo(delayNs, action));
+        undo.ifPresent(action -> undos.scheduleUndo(delayNs, action));
         return undo.isPresent();
-    }
-
-    private void scheduleUndo(long delayNs, Runnable undo) {
-        pendingUndos.add(undo);
-        scheduler.scheduleEvent(delayNs, () -> {
-            if (pendingUndos.remove(undo)) {
-                undo.run();
-            }
-        });
     }
 }

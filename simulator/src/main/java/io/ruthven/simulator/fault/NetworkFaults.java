@@ -1,7 +1,6 @@
 package io.ruthven.simulator.fault;
 
 import io.ruthven.protocol.command.Command;
-import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.simulator.cluster.SimulatedClient;
 import io.ruthven.simulator.cluster.SimulatedCluster;
@@ -49,7 +48,7 @@ final class NetworkFaults {
         SimulatedClient probe = cluster.startClient(FaultInjector.SHORT_LIVED_CLIENT.withReplica(target.getId()));
         Command command = cluster.getRandom().nextBoolean()
                 ? workload.getGenerator().createFill()
-                : new CreateCut("minority-" + version, "");
+                : cluster.createCutCommand("minority-" + version);
         var unused = probe.submitCommand(command)
                 .thenAccept(result -> scheduler.scheduleEvent(0, () -> {
                     probe.getProcess().close();

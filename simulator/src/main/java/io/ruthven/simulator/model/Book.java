@@ -58,6 +58,7 @@ final class Book {
     LocalDate firstOpenDate = LocalDate.EPOCH;
     long closurePosition;
     long position;
+    boolean isSharded;
 
     private final Map<Row, List<Change>> changesByRow = new TreeMap<>(Row.KEY_ORDER);
     private final NavigableMap<Long, List<Row>> portfolios = new TreeMap<>(Map.of(0L, List.of()));
@@ -253,6 +254,11 @@ final class Book {
 
     void stageUnconverted(Booking cause, LocalDate date, LocalDate unitsDate, Row amounts) {
         requireRepresentable(amounts);
+        // The voters of a sharded cluster accept changes up to 2^52, which for cash is in units of 2^64.
+        Instrument instrument = requireInstrument(amounts.instrumentId());
+        require(!isSharded
+                || (countBits(amounts.quantity(), instrument.quantityScale()) <= 52
+                        && countBits(amounts.cash(), instrument.getCashScale()) <= 52 + 64));
         stagedChanges.add(new Change(position, cause, date, unitsDate, amounts));
     }
 

@@ -23,6 +23,7 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.ReleaseCut;
 import io.ruthven.protocol.command.RestoreMarks;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.StartSharding;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.command.UpdateAccount;
 import java.time.LocalDate;
@@ -42,6 +43,9 @@ import java.util.TreeSet;
 
 /** Follows the committed log, and tells which results, rows and cuts a client may see. */
 public final class ReferenceModel {
+    /** The number of newest cuts that shard servers serve even after a restart. */
+    public static final int MIN_KEPT_CUT_COUNT = 3;
+
     static final Result REJECTED = Result.ofRejected(Reason.NONE);
 
     /** The reasons that a fault gives any command. */
@@ -166,6 +170,16 @@ public final class ReferenceModel {
         return uncertainCuts.contains(cutPosition)
                 || releasedCuts.contains(cutPosition)
                 || ((isOld || cutPosition < deletedPosition) && !pinnedCuts.contains(cutPosition));
+    }
+
+    /** Shard servers rebuild no cut, and need keep only the newest. */
+    public boolean mayBeUnavailable(long cutPosition) {
+        return mayBeExpired(cutPosition)
+                || (book.isSharded
+                        && marksVersionsByCut.keySet().stream()
+                                        .filter(cut -> cut > cutPosition)
+                                        .count()
+                                >= MIN_KEPT_CUT_COUNT);
     }
 
     public void beginEntry(long leaderTimeMicros) {
@@ -360,6 +374,8 @@ public final class ReferenceModel {
             if (!book.isAtLeastVersion3() && genesis.stateMachineVersion() >= 3) {
                 bookingModel.activateVersion3();
             }
+        } else if (command instanceof StartSharding) {
+            book.isSharded = true;
         } else if (command instanceof RestoreMarks fragment && fragment.isLast()) {
             marks.loadVersion(fragment.version());
 

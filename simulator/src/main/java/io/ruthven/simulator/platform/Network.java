@@ -31,6 +31,8 @@ public final class Network {
     private final Map<String, Listener> listeners = new HashMap<>();
     private final Set<String> unpoweredHosts = new HashSet<>();
     private final Set<String> blockedPorts = new HashSet<>();
+    private final Set<String> isolatedHosts = new HashSet<>();
+    private final Map<String, FrameInterceptor> interceptorsByRecipient = new HashMap<>();
     private final Map<String, LimitedLink> limitedLinks = new HashMap<>();
     private final List<Runnable> retransmissions = new ArrayList<>();
     private BiPredicate<String, String> blockedLinks = (sender, recipient) -> false;
@@ -58,6 +60,20 @@ public final class Network {
         this.interceptor = interceptor;
     }
 
+    /** Frames to {@code host} pass {@code hostInterceptor} instead of the network's interceptor. */
+    public void setHostInterceptor(String host, FrameInterceptor hostInterceptor) {
+        interceptorsByRecipient.put(host, hostInterceptor);
+    }
+
+    /** Blocks all links of {@code host}, whatever the partition. */
+    public void setHostIsolated(String host, boolean isIsolated) {
+        if (isIsolated) {
+            isolatedHosts.add(host);
+        } else if (isolatedHosts.remove(host)) {
+            retransmitBlockedPackets();
+        }
+    }
+
     /** Limits what {@code host} sends on all its connections together. */
     public void limitBandwidth(String host, long bytesPerSecond) {
         limitedLinks.computeIfAbsent(host, key -> new LimitedLink(scheduler)).setBytesPerSecond(bytesPerSecond);
@@ -80,8 +96,8 @@ public final class Network {
         }
     }
 
-    FrameInterceptor getInterceptor() {
-        return interceptor;
+    FrameInterceptor getInterceptor(String recipientHost) {
+        return interceptorsByRecipient.getOrDefault(recipientHost, interceptor);
     }
 
     /** Makes new connections to {@code host} fail. It keeps its connections, and can open others. */
@@ -108,7 +124,10 @@ public final class Network {
     /** Runs {@code arrival} once a packet has got from one host to the other. */
     void sendPacket(String senderHost, String recipientHost, Runnable arrival) {
         scheduler.scheduleEvent(scheduler.drawDelayNs(typicalLatencyNs), () -> {
-            if (isPowered(recipientHost) && !blockedLinks.test(senderHost, recipientHost)) {
+            if (isPowered(recipientHost)
+                    && !isolatedHosts.contains(senderHost)
+                    && !isolatedHosts.contains(recipientHost)
+                    && !blockedLinks.test(senderHost, recipientHost)) {
                 arrival.run();
             } else {
                 retransmissions.add(() -> sendPacket(senderHost, recipientHost, arrival));

@@ -191,7 +191,7 @@ final class SimulatedConnection implements Connection {
         if (recipient.closed) {
             recipient.sendPacket(() -> endInput("connection reset"));
         } else {
-            network.getInterceptor().interceptFrame(frame, recipient::addInput);
+            network.getInterceptor(frame.recipientHost()).interceptFrame(frame, recipient::addInput);
             resumeOutput();
         }
     }

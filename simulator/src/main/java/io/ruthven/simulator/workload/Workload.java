@@ -16,9 +16,11 @@ import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.ReleaseCut;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SetRetention;
+import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.simulator.cluster.SimulatedClient;
 import io.ruthven.simulator.cluster.SimulatedCluster;
+import io.ruthven.simulator.model.ReferenceModel;
 import io.ruthven.simulator.platform.Scheduler;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -139,6 +141,8 @@ public final class Workload {
                     Stream.generate(generator::createBooking)
                             .limit(random.nextInt(30))
                             .toList());
+        } else if (percentile >= 80 && percentile < 88 && cluster.isSharded()) {
+            requestSlices(client);
         } else if (percentile < 65) {
             client.submitCommand(generator.createBooking()).thenRun(() -> readRandomPositions(client));
         } else if (percentile < 88) {
@@ -155,6 +159,25 @@ public final class Workload {
         } else {
             startAdministration(client);
         }
+    }
+
+    /** Fetches some slices of a recent cut, or lets two workers request slices of one new cut. */
+    private void requestSlices(SimulatedClient client) {
+        List<Long> positions = cluster.getModel().getCutPositions();
+        if (!positions.isEmpty() && random.nextBoolean()) {
+            int age = random.nextInt(Math.min(positions.size(), 2 * ReferenceModel.MIN_KEPT_CUT_COUNT));
+            client.fetchCut(positions.get(positions.size() - 1 - age), drawSlices());
+            return;
+        }
+        String requestId = generator.createName("slices");
+        client.createCut(requestId, drawSlices());
+        scheduler.drawElement(clients).createCut(requestId, drawSlices());
+    }
+
+    private SliceRange drawSlices() {
+        int sliceCount = cluster.getTopology().sliceCount();
+        int first = random.nextInt(sliceCount);
+        return new SliceRange(first, random.nextInt(first, sliceCount));
     }
 
     /** Often a second gateway repeats the commands, while they are in flight or soon afterwards. */
@@ -220,7 +243,8 @@ public final class Workload {
     }
 
     private void startAdministration(SimulatedClient client) {
-        switch (random.nextInt(13)) {
+        // A sharded cluster supports neither the deletion of history, nor past cuts, nor end of day.
+        switch (cluster.isSharded() ? scheduler.drawElement(List.of(0, 2, 3, 5, 7)) : random.nextInt(13)) {
             case 0, 1 -> generator.createMarks().forEach(client::submitCommand);
             case 2 -> client.submitCommand(random.nextInt(5) == 0 ? new SetRetention(1) : new Checkpoint());
             case 3, 4 -> drawCutPosition().ifPresent(position -> client.submitCommand(new ReleaseCut(position)));

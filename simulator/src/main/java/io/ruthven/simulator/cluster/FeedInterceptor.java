@@ -1,0 +1,172 @@
+package io.ruthven.simulator.cluster;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Attributes;
+import io.ruthven.protocol.cut.RowKey;
+import io.ruthven.protocol.feed.ChangeCodec;
+import io.ruthven.protocol.feed.ChangeSink;
+import io.ruthven.protocol.feed.FeedPage;
+import io.ruthven.protocol.slice.RowDigest;
+import io.ruthven.protocol.slice.Slices;
+import io.ruthven.protocol.wire.Frame;
+import io.ruthven.protocol.wire.Response.Answer;
+import io.ruthven.simulator.platform.FrameInterceptor;
+import io.ruthven.simulator.trace.ShardCounter;
+import io.ruthven.simulator.trace.Trace;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Alters the feed pages that reach one shard server, as a defect in their source would. */
+public final class FeedInterceptor implements FrameInterceptor {
+    /** Each affects every change of the accounts with odd IDs, so servers that receive the same pages still agree. */
+    public enum Alteration {
+        QUANTITY(true),
+        CASH(true),
+        REPEATED_DELTA(true),
+        /** Also forges the digests of markers, so that only the voters' check of the report remains. */
+        QUANTITY_AND_DIGEST(true),
+        /** The row digest misses an absent row whose amounts are zero. */
+        LOST_DELTA(false),
+        ACCOUNT_NAME(false);
+
+        private final boolean isCoveredByDigest;
+
+        Alteration(boolean isCoveredByDigest) {
+            this.isCoveredByDigest = isCoveredByDigest;
+        }
+
+        /** Returns whether any number of copies may suffer it. Others are tolerated in one copy of each slice. */
+        public boolean isCoveredByDigest() {
+            return isCoveredByDigest;
+        }
+    }
+
+    private static final int ANSWER_TYPE = 66;
+    private static final int HANDSHAKE_FRAME_COUNT = 2;
+
+    private final Trace trace;
+
+    /** By bucket, the digest of what {@link Alteration#QUANTITY_AND_DIGEST} has added. */
+    private final long[] digestErrors = new long[Slices.BUCKET_COUNT];
+
+    private @Nullable Alteration alteration;
+    private boolean hasAltered;
+
+    FeedInterceptor(Trace trace) {
+        this.trace = trace;
+    }
+
+    /** Null ends the alteration. */
+    public void setAlteration(@Nullable Alteration alteration) {
+        this.alteration = alteration;
+    }
+
+    /** Returns whether a running process may have received an altered change. */
+    public boolean hasAltered() {
+        return hasAltered;
+    }
+
+    void clearAlteredFlag() {
+        hasAltered = false;
+        Arrays.fill(digestErrors, 0);
+    }
+
+    @Override
+    public void interceptFrame(SentFrame frame, Consumer<byte[]> socket) {
+        byte[] bytes = frame.bytes();
+        boolean isPage = frame.index() >= HANDSHAKE_FRAME_COUNT
+                && frame.senderThread().startsWith("bulk")
+                && bytes[0] == ANSWER_TYPE;
+        if (!isPage || (alteration == null && !hasAltered)) {
+            socket.accept(bytes);
+            return;
+        }
+        Frame original = Frame.decode(bytes, 0, bytes.length);
+        Answer answer = (Answer) original.message();
+        ByteWriter writer = new ByteWriter();
+        alterPage(FeedPage.decode(new ByteReader(answer.fragment()))).encode(writer);
+        new Frame(original.requestId(), new Answer(answer.watermark(), answer.isLast(), writer.toByteArray()))
+                .encode(writer);
+        socket.accept(writer.toByteArray());
+    }
+
+    private FeedPage alterPage(FeedPage page) {
+        List<FeedPage.Section> sections = new ArrayList<>();
+        for (FeedPage.Section section : page.sections()) {
+            ByteWriter writer = new ByteWriter();
+            section.decodeChanges(new AlteringSink(new ChangeCodec(writer)));
+            sections.add(new FeedPage.Section(section.slice(), writer.getArray(), 0, writer.getLength()));
+        }
+        if (page.event() != null) {
+            long[] digests = page.event().bucketDigests();
+            Arrays.setAll(digests, bucket -> RowDigest.addTerms(digests[bucket], digestErrors[bucket]));
+        }
+        return new FeedPage(
+                page.afterPosition(), page.position(), page.term(), page.isComplete(), sections, page.event());
+    }
+
+    private boolean tryAlter(int accountId, Alteration candidate) {
+        if (alteration != candidate || accountId % 2 == 0) {
+            return false;
+        }
+        hasAltered = true;
+        trace.countEvent(ShardCounter.CHANGE_ALTERED);
+        return true;
+    }
+
+    private final class AlteringSink implements ChangeSink {
+        private final ChangeSink output;
+
+        AlteringSink(ChangeSink output) {
+            this.output = output;
+        }
+
+        @Override
+        public void addDelta(long key, int tradeDate, int scales, long quantity, long cashHigh, long cashLow) {
+            int accountId = RowKey.getAccountId(key);
+            if (tryAlter(accountId, Alteration.LOST_DELTA)) {
+                return;
+            }
+            output.addDelta(key, tradeDate, scales, quantity, cashHigh, cashLow);
+            if (tryAlter(accountId, Alteration.REPEATED_DELTA)) {
+                output.addDelta(key, tradeDate, scales, quantity, cashHigh, cashLow);
+            } else if (tryAlter(accountId, Alteration.CASH)) {
+                output.addDelta(key, tradeDate, scales, 0, 1, 0);
+            } else if (tryAlter(accountId, Alteration.QUANTITY)) {
+                output.addDelta(key, tradeDate, scales, 1, 0, 0);
+            } else if (tryAlter(accountId, Alteration.QUANTITY_AND_DIGEST)) {
+                output.addDelta(key, tradeDate, scales, 1, 0, 0);
+                int bucket = Slices.getBucket(accountId);
+                digestErrors[bucket] = RowDigest.addTerms(digestErrors[bucket], RowDigest.computeRowTerm(key, 1, 0, 0));
+            }
+        }
+
+        @Override
+        public void putAccount(Account account) {
+            output.putAccount(
+                    tryAlter(account.id(), Alteration.ACCOUNT_NAME)
+                            ? new Account(account.id(), "altered", account.desk())
+                            : account);
+        }
+
+        @Override
+        public void removeRow(long key) {
+            output.removeRow(key);
+        }
+
+        @Override
+        public void clearOpening(long key, int epochDay) {
+            output.clearOpening(key, epochDay);
+        }
+
+        @Override
+        public void setAttributes(int accountId, Attributes changes) {
+            output.setAttributes(accountId, changes);
+        }
+    }
+}

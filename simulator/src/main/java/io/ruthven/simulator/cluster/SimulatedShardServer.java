@@ -1,0 +1,157 @@
+package io.ruthven.simulator.cluster;
+
+import io.ruthven.client.config.ReplicaAddress;
+import io.ruthven.client.config.ShardAddress;
+import io.ruthven.client.config.ShardTopology;
+import io.ruthven.server.security.Principal;
+import io.ruthven.server.settings.ShardSettings;
+import io.ruthven.shard.ShardServer;
+import io.ruthven.simulator.model.ReferenceModel;
+import io.ruthven.simulator.platform.SimulatedProcess;
+import io.ruthven.simulator.trace.ShardCounter;
+import io.ruthven.storage.file.MemoryDirectory;
+import java.net.InetSocketAddress;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One machine: a disk, and the successive processes of the shard server that uses it. */
+public final class SimulatedShardServer {
+    private static final int MAX_CONNECTION_COUNT = 1000;
+
+    private final SimulatedCluster cluster;
+    private final ShardAddress address;
+    private final FeedInterceptor feedInterceptor;
+    private MemoryDirectory disk;
+    private SimulatedProcess process;
+
+    /** A second process with this ID, which started before {@link #process}. */
+    private @Nullable SimulatedProcess predecessor;
+
+    SimulatedShardServer(SimulatedCluster cluster, ShardAddress address) {
+        this.cluster = cluster;
+        this.address = address;
+        feedInterceptor = new FeedInterceptor(cluster.getTrace());
+        cluster.getNetwork().setHostInterceptor(getHost(), feedInterceptor);
+        disk = new MemoryDirectory(cluster.getRandom().nextLong());
+        startProcess();
+    }
+
+    /** Assigns {@code serverCount} servers in turn to {@code domainCount} failure domains. */
+    public static ShardTopology createTopology(int serverCount, int domainCount, int sliceCount) {
+        int firstId = 20;
+        return new ShardTopology(
+                IntStream.range(firstId, firstId + serverCount)
+                        .mapToObj(id -> new ShardAddress(
+                                new ReplicaAddress(id, InetSocketAddress.createUnresolved(formatHost(id), 1), null),
+                                "domain-" + id % domainCount))
+                        .toList(),
+                sliceCount);
+    }
+
+    static String formatHost(int id) {
+        return Principal.ofShard(id).name();
+    }
+
+    public int getId() {
+        return address.getId();
+    }
+
+    public String getHost() {
+        return formatHost(getId());
+    }
+
+    public String getFailureDomain() {
+        return address.failureDomain();
+    }
+
+    /** Returns the running process, or else the last one. */
+    public SimulatedProcess getProcess() {
+        return process;
+    }
+
+    public FeedInterceptor getFeedInterceptor() {
+        return feedInterceptor;
+    }
+
+    public boolean hasTwoProcesses() {
+        return predecessor != null && predecessor.isRunning() && process.isRunning();
+    }
+
+    /** Starts a process, unless one is running. */
+    public void start() {
+        if (!process.isRunning()) {
+            restart();
+        }
+    }
+
+    public void kill() {
+        process.close();
+        if (predecessor != null) {
+            predecessor.close();
+            predecessor = null;
+        }
+    }
+
+    public void restart() {
+        kill();
+        feedInterceptor.clearAlteredFlag();
+        startProcess();
+    }
+
+    public void losePower() {
+        process.losePower();
+        kill();
+        var unused = disk.losePower();
+    }
+
+    /** Kills the process and installs an empty disk. */
+    public void eraseDisk() {
+        kill();
+        disk = new MemoryDirectory(cluster.getRandom().nextLong());
+    }
+
+    /** Starts a second process on a copy of the disk. It takes over the address. */
+    public void startClone() {
+        if (predecessor != null) {
+            predecessor.close();
+        }
+        predecessor = process;
+        disk = disk.copyImage();
+        startProcess();
+    }
+
+    @Override
+    public String toString() {
+        return getHost() + (process.isRunning() ? " is running" : " is down");
+    }
+
+    private void startProcess() {
+        cluster.getTrace().printEvent(() -> "starting " + getHost());
+        SplittableRandom random = cluster.getRandom();
+        ShardSettings settings = new ShardSettings(
+                random.nextInt(1, 4),
+                random.nextInt(1, 4),
+                random.nextInt(1, 3),
+                ReferenceModel.MIN_KEPT_CUT_COUNT << random.nextInt(4),
+                1L << 30);
+        process = new SimulatedProcess(cluster.getNetwork(), getHost(), this::onFatalError);
+        var unused = new ShardServer(
+                getId(),
+                cluster.createConfig(getHost()),
+                settings,
+                MAX_CONNECTION_COUNT,
+                process,
+                disk,
+                cluster::getPrincipals);
+    }
+
+    /** A shard server may stop only because another running process has its ID. */
+    private void onFatalError(RuntimeException failure) {
+        cluster.getTrace().printEvent(() -> getHost() + " halts: " + failure);
+        if (predecessor == null || !failure.getClass().getSimpleName().equals("SupersededException")) {
+            throw new AssertionError("a shard server crashed: " + failure, failure);
+        }
+        cluster.getTrace().countEvent(ShardCounter.SHARD_SUPERSEDED);
+    }
+}

@@ -1,0 +1,132 @@
+package io.ruthven.simulator.fault;
+
+import io.ruthven.simulator.cluster.FeedInterceptor.Alteration;
+import io.ruthven.simulator.cluster.SimulatedCluster;
+import io.ruthven.simulator.cluster.SimulatedShardServer;
+import io.ruthven.simulator.platform.Network;
+import io.ruthven.simulator.platform.Scheduler;
+import io.ruthven.simulator.platform.SimulatedProcess;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+
+/** Injects a random subset of the {@link ShardFault}s, independently of the voters' faults, and restarts stopped servers. */
+public final class ShardFaultInjector {
+    private static final long RESTART_INTERVAL_NS = 200_000_000;
+    private static final long MAX_CLOCK_JUMP_NS = 20_000_000_000L;
+
+    private final SimulatedCluster cluster;
+    private final Scheduler scheduler;
+    private final SplittableRandom random;
+    private final Network network;
+    private final UndoSchedule undos;
+    private final List<ShardFault> enabledFaults;
+    private final long meanIntervalNs;
+
+    /** The only failure domain that suffers alterations which the digest does not cover. */
+    private final String defectiveDomain;
+
+    private boolean running;
+
+    public ShardFaultInjector(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        scheduler = cluster.getScheduler();
+        random = cluster.getRandom();
+        network = cluster.getNetwork();
+        undos = new UndoSchedule(scheduler);
+        enabledFaults = Stream.generate(() -> scheduler.drawElement(List.of(ShardFault.values())))
+                .limit(random.nextInt(1, 8))
+                .toList();
+        meanIntervalNs = 60_000_000L << random.nextInt(4);
+        defectiveDomain = scheduler.drawElement(cluster.getShards()).getFailureDomain();
+    }
+
+    public void start() {
+        running = true;
+        scheduleFault();
+        cluster.getShards().forEach(this::superviseServer);
+    }
+
+    /** Ends every fault, waits until each clone has displaced its original, and starts the stopped servers. */
+    public void stop() {
+        running = false;
+        undos.runPendingUndos();
+        cluster.runUntil(
+                "one process per shard server",
+                () -> cluster.getShards().stream().noneMatch(SimulatedShardServer::hasTwoProcesses));
+        cluster.getShards().forEach(SimulatedShardServer::start);
+    }
+
+    private void superviseServer(SimulatedShardServer server) {
+        scheduler.scheduleEvent(scheduler.drawDelayNs(RESTART_INTERVAL_NS), () -> {
+            if (running) {
+                server.start();
+                superviseServer(server);
+            }
+        });
+    }
+
+    private void scheduleFault() {
+        scheduler.scheduleEvent((long) (random.nextExponential() * meanIntervalNs), () -> {
+            if (!running) {
+                return;
+            }
+            ShardFault fault = scheduler.drawElement(enabledFaults);
+            SimulatedShardServer target = scheduler.drawElement(cluster.getShards());
+            long durationNs = random.nextLong(50_000_000L << random.nextInt(6));
+            cluster.getTrace()
+                    .printEvent(() ->
+                            "FAULT " + fault + " at " + target.getHost() + " for " + durationNs / 1_000_000 + " ms");
+            injectFault(fault, target, durationNs);
+            cluster.getTrace().countEvent(fault);
+            scheduleFault();
+        });
+    }
+
+    private void injectFault(ShardFault fault, SimulatedShardServer target, long durationNs) {
+        SimulatedProcess process = target.getProcess();
+        switch (fault) {
+            case SHARD_KILL -> target.kill();
+            case SHARD_POWER_LOSS -> target.losePower();
+            case SHARD_PAUSE -> {
+                process.setPaused(true);
+                undos.scheduleUndo(durationNs, () -> process.setPaused(false));
+            }
+            case SHARD_THREAD_STALL ->
+                scheduler.drawElement(process.getThreads()).stallFor(durationNs);
+            case SHARD_SLOW_LINK -> {
+                network.limitBandwidth(target.getHost(), 20_000L << random.nextInt(4));
+                undos.scheduleUndo(2 * durationNs, () -> network.removeBandwidthLimit(target.getHost()));
+            }
+            case SHARD_PARTITION -> isolateServer(target, durationNs);
+            case SHARD_CONNECTION_RESET -> process.resetRandomConnections();
+            case SHARD_CLOCK_JUMP -> process.jumpClock(random.nextLong(-MAX_CLOCK_JUMP_NS, MAX_CLOCK_JUMP_NS));
+            case SHARD_EMPTY_DISK -> target.eraseDisk();
+            case SHARD_CLONE -> target.startClone();
+            case DOMAIN_LOSS -> {
+                for (SimulatedShardServer server : cluster.listShards(target.getFailureDomain())) {
+                    isolateServer(server, durationNs);
+                    server.eraseDisk();
+                }
+            }
+            case KILL_OF_ALL_SHARDS -> cluster.getShards().forEach(SimulatedShardServer::kill);
+            case ALTERED_FEED -> alterFeed(durationNs);
+        }
+    }
+
+    private void isolateServer(SimulatedShardServer server, long durationNs) {
+        network.setHostIsolated(server.getHost(), true);
+        undos.scheduleUndo(durationNs, () -> network.setHostIsolated(server.getHost(), false));
+    }
+
+    private void alterFeed(long durationNs) {
+        Alteration alteration = scheduler.drawElement(List.of(Alteration.values()));
+        for (SimulatedShardServer server :
+                alteration.isCoveredByDigest() ? cluster.getShards() : cluster.listShards(defectiveDomain)) {
+            if (random.nextInt(4) > 0) {
+                server.getFeedInterceptor().setAlteration(alteration);
+                undos.scheduleUndo(durationNs, () -> server.getFeedInterceptor().setAlteration(null));
+            }
+        }
+    }
+}

@@ -1,0 +1,11 @@
+package io.ruthven.simulator.trace;
+
+/** What only sharded simulations count. */
+public enum ShardCounter {
+    CHANGE_ALTERED,
+    DAMAGED_COPY_RESTARTED,
+    SHARD_SUPERSEDED,
+    WHOLE_CUT_VERIFIED,
+    PARTIAL_CUT_VERIFIED,
+    CUT_WITHOUT_DOMAIN_VERIFIED
+}

@@ -1,0 +1,79 @@
+package io.ruthven.simulator.workload;
+
+import io.ruthven.client.ClientSettings;
+import io.ruthven.client.ClusterStatus;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.protocol.wire.ReplicaStatus;
+import io.ruthven.simulator.cluster.SimulatedClient;
+import io.ruthven.simulator.cluster.SimulatedCluster;
+import io.ruthven.simulator.cluster.SimulatedShardServer;
+import io.ruthven.simulator.platform.SimulatedProcess;
+import io.ruthven.simulator.trace.ShardCounter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** Polls the status as an operator does, and restarts each shard server that reports a damaged copy. */
+public final class ShardOperator {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(300);
+
+    private final SimulatedCluster cluster;
+    private final SimulatedClient client;
+
+    public ShardOperator(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        client = cluster.startClient(ClientSettings.DEFAULT.withTimeout(POLL_INTERVAL));
+    }
+
+    public void start() {
+        // A status may arrive after its process has been replaced.
+        List<SimulatedProcess> processes = cluster.getShards().stream()
+                .map(SimulatedShardServer::getProcess)
+                .toList();
+        var unused = client.callAsOperator(RuthvenClient::getStatusWithLearners)
+                .thenAccept(status -> cluster.getScheduler().scheduleEvent(0, () -> {
+                    status.ifPresent(value -> restartDamagedServers(value, processes));
+                    cluster.getScheduler().scheduleEvent(POLL_INTERVAL.toNanos(), this::start);
+                }));
+    }
+
+    /** Waits until every shard server has replayed the feed and serves all its slices. */
+    public void awaitServingShards() {
+        long deadlineNs = cluster.getScheduler().getNowNs() + SimulatedCluster.PROGRESS_TIMEOUT.toNanos();
+        while (true) {
+            ClusterStatus status =
+                    cluster.awaitResult(client.getUncheckedClient().getStatusWithLearners());
+            if (cluster.getShards().stream()
+                    .allMatch(server -> findStatus(status, server)
+                            .filter(ReplicaStatus::isServing)
+                            .isPresent())) {
+                return;
+            }
+            if (cluster.getScheduler().getNowNs() > deadlineNs) {
+                throw new AssertionError("no progress: a shard server does not serve: " + status);
+            }
+            cluster.runFor(POLL_INTERVAL);
+        }
+    }
+
+    private void restartDamagedServers(ClusterStatus status, List<SimulatedProcess> polledProcesses) {
+        for (SimulatedShardServer server : cluster.getShards()) {
+            ReplicaStatus damaged =
+                    findStatus(status, server).filter(ReplicaStatus::damaged).orElse(null);
+            if (damaged == null || !polledProcesses.contains(server.getProcess())) {
+                continue;
+            }
+            if (!server.getFeedInterceptor().hasAltered()) {
+                throw new AssertionError("an intact copy is reported as damaged: " + damaged);
+            }
+            cluster.getTrace().countEvent(ShardCounter.DAMAGED_COPY_RESTARTED);
+            server.restart();
+        }
+    }
+
+    private static Optional<ReplicaStatus> findStatus(ClusterStatus status, SimulatedShardServer server) {
+        return status.replicas().stream()
+                .filter(replica -> replica.replicaId() == server.getId())
+                .findAny();
+    }
+}

@@ -1,0 +1,66 @@
+package io.ruthven.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.PutAccount;
+import io.ruthven.simulator.cluster.FeedInterceptor.Alteration;
+import io.ruthven.simulator.cluster.SimulatedCluster;
+import io.ruthven.simulator.cluster.SimulatedShardServer;
+import io.ruthven.simulator.trace.ShardCounter;
+import io.ruthven.simulator.workload.ShardOperator;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ShardScenarioTest {
+    private final Scenario scenario = new Scenario(3, SimulatedShardServer.createTopology(3, 3, 4));
+    private final SimulatedCluster cluster = scenario.cluster;
+    private final ShardOperator operator = new ShardOperator(cluster);
+
+    /** The copies agree with each other, so only the digest shows the error. */
+    @ParameterizedTest
+    @EnumSource(names = {"QUANTITY", "CASH", "REPEATED_DELTA", "LOST_DELTA", "QUANTITY_AND_DIGEST"})
+    void equalErrorInAllCopiesDelaysACutUntilTheyRestart(Alteration alteration) {
+        runWithAlteredFeed(cluster.getShards(), alteration, () -> scenario.commitFills(10));
+
+        assertThat(cluster.awaitResult(scenario.client.createCut("cut"))).isEmpty();
+        operator.start();
+        assertThat(cluster.awaitResult(scenario.client.createCut("cut"))).isPresent();
+        assertThat(cluster.getTrace().getCounts()).containsEntry(ShardCounter.DAMAGED_COPY_RESTARTED.name(), 3L);
+    }
+
+    @Test
+    void copyWithAWrongAccountIsOutvotedAndReportedAsDamaged() {
+        runWithAlteredFeed(cluster.getShards().subList(0, 1), Alteration.ACCOUNT_NAME, this::renameAccount);
+        operator.start();
+
+        assertThat(cluster.awaitResult(scenario.client.createCut("cut"))).isPresent();
+        cluster.runFor(Duration.ofSeconds(1));
+        assertThat(cluster.getTrace().getCounts()).containsEntry(ShardCounter.DAMAGED_COPY_RESTARTED.name(), 1L);
+    }
+
+    /** Exceeds the tolerated number of copies with an error that the digest does not cover. */
+    @Test
+    void simulatorDetectsAWrongAccountInTwoCopies() {
+        runWithAlteredFeed(cluster.getShards().subList(0, 2), Alteration.ACCOUNT_NAME, this::renameAccount);
+
+        assertThat(catchThrowable(() -> cluster.awaitResult(scenario.client.createCut("cut"))))
+                .hasMessageContaining("wrong accounts");
+    }
+
+    private void renameAccount() {
+        scenario.submitCommand(new PutAccount(new Account(1, "renamed", "")));
+    }
+
+    private void runWithAlteredFeed(List<SimulatedShardServer> servers, Alteration alteration, Runnable action) {
+        operator.awaitServingShards();
+        servers.forEach(server -> server.getFeedInterceptor().setAlteration(alteration));
+        action.run();
+        cluster.runFor(Duration.ofMillis(100));
+        servers.forEach(server -> server.getFeedInterceptor().setAlteration(null));
+    }
+}
