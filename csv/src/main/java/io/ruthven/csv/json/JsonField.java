@@ -25,6 +25,11 @@ record JsonField(
     /** Bounded, because the names are those of columns and not of the input. */
     private static final Map<String, String> NORMALIZED_NAMES = new ConcurrentHashMap<>();
 
+    private record ParsedDate(String text, LocalDate value) {}
+
+    /** Nearly every fill has the date of its predecessor. */
+    private static volatile ParsedDate lastDate = new ParsedDate(LocalDate.EPOCH.toString(), LocalDate.EPOCH);
+
     JsonField {
         if (!value.isMissingNode()
                 && !value.isNull()
@@ -96,7 +101,13 @@ record JsonField(
 
     @Override
     public LocalDate getDate() {
-        return parseValue(LocalDate::parse, "a date, such as 2024-01-31");
+        String text = getText();
+        ParsedDate date = lastDate;
+        if (!date.text().equals(text)) {
+            date = new ParsedDate(text, parseValue(LocalDate::parse, "a date, such as 2024-01-31"));
+            lastDate = date;
+        }
+        return date.value();
     }
 
     @Override

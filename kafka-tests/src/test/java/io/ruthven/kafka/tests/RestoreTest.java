@@ -76,14 +76,23 @@ class RestoreTest {
         }
     }
 
-    /** Both clusters are in term 1, and the second has every position of the first. */
+    /** Other fills take the stored positions first. The unrelated cluster is also in term 1, like the first point. */
     @Test
-    void unrelatedClusterGetsTheWholeTopic() throws IOException {
+    void reusedPositionsHideNeitherARestoreNorAnUnrelatedCluster() throws IOException {
         String fills;
         try (Ledger ledger = new Ledger(Files.createDirectory(directory.resolve("first")), 1)) {
             fills = ledger.createFillTopic(1);
-            broker.sendValues(fills, 0, formatFills("kafka", 10));
+            broker.sendValues(fills, 0, formatFills("kept", 5));
             ledger.consumeToEnd(fills).assertExitStatus(0);
+            Path backup = directory.resolve("backup");
+            ledger.cluster.runJson("backup", "--output-directory", backup);
+            broker.sendValues(fills, 0, formatFills("lost", 5));
+            ledger.consumeToEnd(fills).assertExitStatus(0);
+
+            ledger.cluster.restoreBackup(backup);
+            ledger.bookFills("file", 100);
+            assertThat(ledger.consumeToEnd(fills).assertExitStatus(0).out()).contains("\"applied\":5,\"duplicate\":0");
+            assertThat(ledger.getTotalQuantity()).isEqualTo(110);
         }
         try (Ledger ledger = new Ledger(Files.createDirectory(directory.resolve("second")), 1)) {
             ledger.bookFills("file", 100);

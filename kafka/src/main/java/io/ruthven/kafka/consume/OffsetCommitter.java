@@ -31,8 +31,13 @@ final class OffsetCommitter implements AutoCloseable {
     private static final int MAX_ERROR_LENGTH = 2000;
 
     /** After a kill, the open transaction blocks its partitions until it times out. The broker limits a record's size. */
-    private static final Map<String, String> PRODUCER_DEFAULTS =
-            Map.of("transaction.timeout.ms", "30000", "max.request.size", Integer.toString(16 << 20));
+    private static final Map<String, String> PRODUCER_DEFAULTS = Map.of(
+            "transaction.timeout.ms",
+            "30000",
+            "compression.type",
+            "lz4",
+            "max.request.size",
+            Integer.toString(16 << 20));
 
     private final KafkaSettings settings;
     private final ConsumeOptions options;
