@@ -19,6 +19,10 @@ The age of marks is the date of the version's newest mark. The oldest would flag
 for it, so it travels in a title row of the splits file, which the previous release skips. The replicas answer from the 16 versions in memory; the
 stored commit of an older one has no time if it was loaded as of now.
 
+**A wrong guess:** that a 0.3.0 replica answers an unknown table with `malformed_request`. It closes the connection, so `cut create` and `eod` timed out
+against it; only a run against the release showed that. Asking for the active version first waits up to 3 s for a paused voter in every report. The dates
+and the defined sources therefore follow the summary in its answer, whose readers ignore further bytes.
+
 ## Splits
 
 One function, `UnitConverter.computeFactor`, replaces five paths: a price has a split if its date is on or after the ex-date or the vendor adjusted it, the

@@ -1,11 +1,10 @@
 package io.ruthven.eod;
 
 import io.ruthven.client.RuthvenClient;
-import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.DefineSource;
 import io.ruthven.protocol.command.DefinedSource;
-import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.LedgerSummary;
+import io.ruthven.protocol.command.SummaryAppendix;
 import io.ruthven.protocol.wire.Query;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
@@ -22,13 +21,9 @@ public record DefinedSources(List<DefinedSource> sources) {
     private static final Set<DayOfWeek> WEEKEND = Set.of(DayOfWeek.SATURDAY, DayOfWeek.SUNDAY);
 
     public static CompletableFuture<DefinedSources> fetchSources(RuthvenClient client) {
-        return client.getStatus()
-                .thenCompose(status -> Feature.DEFINED_SOURCES.isActiveIn(
-                                status.findStateMachineVersion().orElse(Integer.MAX_VALUE))
-                        ? client.query(Query.Table.DEFINED_SOURCES)
-                                .thenApply(answer -> new DefinedSources(
-                                        new ByteReader(answer.value()).readList(DefinedSource::decode)))
-                        : CompletableFuture.completedFuture(new DefinedSources(List.of())));
+        return client.query(Query.Table.SUMMARY)
+                .thenApply(answer -> new DefinedSources(
+                        SummaryAppendix.decodeAnswer(answer.value()).definedSources()));
     }
 
     /**

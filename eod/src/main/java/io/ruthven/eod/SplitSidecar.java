@@ -3,11 +3,11 @@ package io.ruthven.eod;
 import io.ruthven.client.Awaiter;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.file.OutputFile;
-import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.MarksDate;
 import io.ruthven.protocol.command.RetiredSplit;
 import io.ruthven.protocol.command.Split;
+import io.ruthven.protocol.command.SummaryAppendix;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
@@ -103,20 +103,13 @@ public final class SplitSidecar {
 
     /** Completes with null if the cut has no marks, if the replicas no longer hold its version, or if they are too old to tell. */
     public static CompletableFuture<@Nullable LocalDate> fetchMarksDate(RuthvenClient client, Cut cut) {
-        return client.query(Query.Table.MARKS_DATES).handle((answer, failure) -> {
-            if (failure != null && RequestFailedException.fromCause(failure).getCode() != ErrorCode.MALFORMED_REQUEST) {
-                throw new CompletionException(RequestFailedException.fromCause(failure));
-            }
-            return failure != null
-                    ? null
-                    : new ByteReader(answer.value())
-                            .readList(MarksDate::decode).stream()
-                                    .filter(version -> version.versionName()
-                                            .equals(cut.getHeader().marksVersion()))
-                                    .map(MarksDate::date)
-                                    .findFirst()
-                                    .orElse(null);
-        });
+        return client.query(Query.Table.SUMMARY)
+                .thenApply(answer -> SummaryAppendix.decodeAnswer(answer.value()).marksDates().stream()
+                        .filter(version ->
+                                version.versionName().equals(cut.getHeader().marksVersion()))
+                        .map(MarksDate::date)
+                        .findFirst()
+                        .orElse(null));
     }
 
     public static void saveSplits(RuthvenClient client, Cut cut, Path cutFile) throws IOException {

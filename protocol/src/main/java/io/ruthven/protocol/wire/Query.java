@@ -36,7 +36,7 @@ public sealed interface Query {
         PENDING_AMENDMENTS,
         INSTRUMENTS,
         ACCOUNTS,
-        /** Open trade dates, source statistics and settings. */
+        /** Open trade dates, source statistics and settings, and then a {@code SummaryAppendix}. */
         SUMMARY,
         SPLITS,
         EXPIRIES,
@@ -50,10 +50,7 @@ public sealed interface Query {
         UNLISTED_ACTIONS,
         REMOVED_SPLITS,
         /** The position at which state machine version 1 ended. Requires version 3. */
-        VERSION_2_POSITION,
-        /** A {@code MarksDate} for each marks version in memory. */
-        MARKS_DATES,
-        DEFINED_SOURCES;
+        VERSION_2_POSITION;
 
         private static final int TYPE = 2;
 

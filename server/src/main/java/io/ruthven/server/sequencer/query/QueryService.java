@@ -7,9 +7,11 @@ import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.DefinedSource;
 import io.ruthven.protocol.command.IdBlock;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.command.MarksDate;
 import io.ruthven.protocol.command.PendingAmendment;
 import io.ruthven.protocol.command.SourceStatistics;
+import io.ruthven.protocol.command.SummaryAppendix;
 import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
@@ -248,11 +250,6 @@ public final class QueryService {
                 yield createValueSender(writer ->
                         writer.writeList(ReferenceQueries.findUnlistedActions(reference), UnlistedAction::encode));
             }
-            case DEFINED_SOURCES -> createListSender(state.getSources().getDefinitions(), DefinedSource::encode);
-            case MARKS_DATES -> {
-                Supplier<List<MarksDate>> dates = state.getMarks().captureDates();
-                yield createValueSender(writer -> writer.writeList(dates.get(), MarksDate::encode));
-            }
             case RETIRED_INSTRUMENTS ->
                 createListSender(state.getReferenceData().getRetiredIds(), IdBlock::encode);
             case ACTIVATION_POSITION, VERSION_2_POSITION -> {
@@ -269,7 +266,15 @@ public final class QueryService {
                 yield channel -> channel.sendLastFragment(
                         new ByteWriter().writeVarLong(position).toByteArray());
             }
-            case SUMMARY -> createValueSender(state.getSummary()::encode);
+            case SUMMARY -> {
+                LedgerSummary summary = state.getSummary();
+                Supplier<List<MarksDate>> marksDates = state.getMarks().captureDates();
+                List<DefinedSource> sources = state.getSources().getDefinitions();
+                yield createValueSender(writer -> {
+                    summary.encode(writer);
+                    new SummaryAppendix(marksDates.get(), sources).encode(writer);
+                });
+            }
         };
     }
 
