@@ -40,6 +40,10 @@ load average of 42 to 55:
 The times are noise from the host, and were not repeated on a quiet one. The cost is real when a cut follows before the backlog is applied: in
 the starved runs, markers waited up to 370 ms, against 30 ms. Account reads on shard servers will need copy-on-write again, under a memory limit.
 
+This did not rescue the original case: 20 million rows in 256 slices still exhaust 2,200 MB at the second cut, so copy-on-write was not its
+main cause. The suspect is granularity, by arithmetic and not by a heap dump: a slice grows in slabs of 4 MiB, and 78,000 rows in half-full pages just fill
+its first. Smaller slabs for the first megabytes of a slice would fix that, but the collector would copy them; that was not measured.
+
 ## Which cuts a late server renders
 
 Replaying an hour with a cut per second must not render 3,600 cuts, but skipping an unconfirmed cut can leave it unconfirmed for ever.

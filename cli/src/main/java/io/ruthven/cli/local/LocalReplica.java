@@ -127,14 +127,14 @@ public final class LocalReplica {
         checkRunning();
     }
 
-    /** Throws with the last line of the log if the process has exited. */
+    /** Throws with the last line of the log, other than a stack frame, if the process has exited. */
     void checkRunning() {
         if (isRunning()) {
             return;
         }
         try (Stream<String> lines = Files.lines(getLogFile(), ISO_8859_1)) {
             throw new CommandFailedException(this + " has exited; " + getLogFile() + " ends with: "
-                    + lines.reduce("", (previous, line) -> line));
+                    + lines.filter(line -> !line.startsWith("\t")).reduce("", (previous, line) -> line));
         } catch (IOException e) {
             throw new CommandFailedException(this + " is not running", e);
         }
