@@ -63,8 +63,9 @@ public final class JobOptions {
 
     @Option(
             names = "--traffic",
-            paramLabel = "steady|bursty",
-            description = "Bursty adds bursts of ten times the rate, and copies of half the fills (default: steady).")
+            paramLabel = "steady|bursty|skewed",
+            description = "Bursty adds bursts of ten times the rate, and copies of half the fills. Skewed lets ten"
+ + " gateways send 40%% (default: steady).")
     private Traffic traffic = Traffic.STEADY;
 
     @Option(names = "--seed", paramLabel = "S", description = "Selects the book and the fills (default: random).")

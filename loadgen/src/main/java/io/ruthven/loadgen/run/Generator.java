@@ -5,6 +5,7 @@ import io.ruthven.loadgen.traffic.AckRing;
 import io.ruthven.loadgen.traffic.CopyQueue;
 import io.ruthven.loadgen.traffic.Gateway;
 import io.ruthven.loadgen.traffic.GatewayGroup;
+import io.ruthven.loadgen.traffic.GatewayPoller;
 import io.ruthven.loadgen.traffic.Traffic;
 import io.ruthven.loadgen.verify.Verifier;
 import io.ruthven.loadgen.workload.Book;
@@ -16,8 +17,9 @@ import io.ruthven.runtime.Platform;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 
 /** The threads that send and check fills: event loops for the gateways, and the verifier. */
@@ -35,7 +37,7 @@ public final class Generator implements AutoCloseable {
     private final Supervisor supervisor;
     private final Verifier verifier;
     private final Platform platform;
-    private final List<EventLoop> loops = new ArrayList<>();
+    private final List<GatewayPoller> pollers = new ArrayList<>();
     private int lastSourceId;
     private int gatewayCount;
 
@@ -46,9 +48,9 @@ public final class Generator implements AutoCloseable {
         supervisor = new Supervisor(settings.timeout());
         verifier = new Verifier(book);
         platform = target.openPlatform(supervisor::reportFailure);
-        lastSourceId = settings.partitionIndex() * JobSettings.SOURCES_PER_PARTITION;
+        lastSourceId = settings.partitionIndex() * settings.getSourcesPerPartition();
         for (int index = 0; index < Math.max(1, settings.pollingLoopCount()); index++) {
-            loops.add(startEventLoop("gateways-" + index));
+            pollers.add(new GatewayPoller(startEventLoop("gateways-" + index)));
         }
         supervisor.startTask("verifier", this::runVerifier);
     }
@@ -95,9 +97,8 @@ public final class Generator implements AutoCloseable {
                 settings.pollingLoopCount() > 0,
                 settings.sendInterval().toNanos(),
                 settings.traffic());
-        int ringCapacity = Math.min(MAX_RING_CAPACITY, Integer.highestOneBit(RING_SLOTS_PER_GROUP / sources.size()));
         Timeline timeline = new Timeline();
-        List<Gateway> gateways = new CopyOnWriteArrayList<>();
+        Map<Integer, Gateway> gateways = new ConcurrentSkipListMap<>();
         List<CopyQueue> copyQueues = settings.traffic() == Traffic.BURSTY && sources.size() > 1
                 ? sources.stream().map(CopyQueue::new).toList()
                 : List.of();
@@ -105,20 +106,22 @@ public final class Generator implements AutoCloseable {
             int ownIndex = index;
             int nextIndex = (index + 1) % sources.size();
             FillSource source = sources.get(index);
-            AckRing ring = new AckRing(ringCapacity);
+            int slotCount = (int) (RING_SLOTS_PER_GROUP * settings.traffic().getRateShare(index, sources.size()));
+            AckRing ring = new AckRing(Math.min(MAX_RING_CAPACITY, Integer.highestOneBit(slotCount)));
             verifier.addGateway(source, sources.get(nextIndex), ring, timeline);
-            EventLoop loop = loops.get(gatewayCount++ % loops.size());
+            GatewayPoller poller = pollers.get(gatewayCount++ % pollers.size());
+            EventLoop loop = poller.getLoop();
             loop.execute(() -> {
                 Gateway gateway = new Gateway(
-                        loop, gatewaySettings, source, ring, listener -> target.openSession(platform, loop, listener));
+                        poller, gatewaySettings, source, ring, listener -> target.openSession(platform, loop, listener));
                 if (!copyQueues.isEmpty()) {
                     gateway.linkCopies(copyQueues.get(ownIndex), copyQueues.get(nextIndex));
                 }
-                gateways.add(gateway);
+                gateways.put(ownIndex, gateway);
             });
         }
         supervisor.waitUntil("gateways to connect", () -> gateways.size() == sources.size(), gateways::size);
-        return new GatewayGroup(List.copyOf(gateways), timeline);
+        return new GatewayGroup(List.copyOf(gateways.values()), timeline);
     }
 
     /** Waits until the schedule of {@code group} has ended and all its acknowledgements are checked. */

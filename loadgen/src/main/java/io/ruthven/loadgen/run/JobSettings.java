@@ -30,13 +30,18 @@ public record JobSettings(
         Duration timeout) {
     public static final int MAX_PARTITION_COUNT = 32;
 
-    static final int SOURCES_PER_PARTITION = 2000;
+    private static final int MIN_SOURCES_PER_PARTITION = 2000;
 
-    private static final int MAX_GATEWAY_COUNT = 1000;
+    /** The sources of the opening balances and of a scenario's own gateways. */
+    private static final int RESERVED_SOURCE_COUNT = 1000;
+
+    private static final int MAX_SOURCE_ID = 65_000;
+
+    private static final int MAX_GATEWAY_COUNT = 4000;
 
     public JobSettings {
         checkRange("gateways", gatewayCount, 1, MAX_GATEWAY_COUNT);
-        checkRange("partition", partitionIndex + 1L, 1, MAX_PARTITION_COUNT);
+        checkRange("partition", partitionIndex + 1L, 1, Math.min(MAX_PARTITION_COUNT, MAX_SOURCE_ID / countSources(gatewayCount, idFormat)));
         checkRange("rate", fillsPerSecond, 1, 100_000_000);
         checkRange(
                 "duration in ms", duration.toMillis(), 100, Duration.ofDays(1).toMillis());
@@ -47,6 +52,14 @@ public record JobSettings(
     public static int choosePollingLoopCount(int gatewayCount, boolean isHighRate) {
         int coreCount = Runtime.getRuntime().availableProcessors();
         return gatewayCount >= 100 ? Math.min(8, coreCount / 4) : Math.min(isHighRate ? 5 : 3, coreCount / 6);
+    }
+
+    int getSourcesPerPartition() {
+        return countSources(gatewayCount, idFormat);
+    }
+
+    private static int countSources(int gatewayCount, IdFormat idFormat) {
+        return Math.max(MIN_SOURCES_PER_PARTITION, gatewayCount * idFormat.getSourceCount() + RESERVED_SOURCE_COUNT);
     }
 
     private static void checkRange(String name, long value, long min, long max) {

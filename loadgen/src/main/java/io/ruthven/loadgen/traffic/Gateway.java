@@ -2,14 +2,13 @@ package io.ruthven.loadgen.traffic;
 
 import io.ruthven.loadgen.workload.FillCursor;
 import io.ruthven.loadgen.workload.FillSource;
-import io.ruthven.runtime.Agent;
 import io.ruthven.runtime.EventLoop;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the fills of one source through one session. One other thread controls it through the package methods. */
-public final class Gateway implements Agent, FillSession.Listener {
+public final class Gateway implements FillSession.Listener {
     /** Bounds one poll, so that a gateway with a backlog does not delay the others on its loop. */
     private static final int MAX_FILLS_PER_POLL = 512;
 
@@ -44,24 +43,28 @@ public final class Gateway implements Agent, FillSession.Listener {
 
     private long nextBatchNs = System.nanoTime();
 
-    /** Must be called on {@code loop}. The gateway is polled before any agent that {@code sessionFactory} adds. */
+    /** Must be called on the loop of {@code poller}. */
     public Gateway(
-            EventLoop loop,
+            GatewayPoller poller,
             Settings settings,
             FillSource source,
             AckRing ring,
             Function<FillSession.Listener, FillSession> sessionFactory) {
-        this.loop = loop;
+        this.loop = poller.getLoop();
         this.settings = settings;
         this.ring = ring;
         cursor = new FillCursor(source);
         random = new SplittableRandom((settings.seed() << 16) + source.id());
-        loop.addAgent(this);
+        poller.addGateway(this);
         session = sessionFactory.apply(this);
     }
 
     public FillSource getSource() {
         return cursor.getSource();
+    }
+
+    Traffic getTraffic() {
+        return settings.traffic();
     }
 
     public AckRing getRing() {
@@ -104,8 +107,8 @@ public final class Gateway implements Agent, FillSession.Listener {
         return !isSending && ring.getVerifiedCount() == ring.getSubmittedCount();
     }
 
-    @Override
-    public boolean poll() {
+    /** Returns whether the loop must not block. */
+    boolean poll() {
         if (!isStarted && ring.getAcknowledgedCount() == nextSlot && !hasCopies()) {
             return false;
         }

@@ -3,11 +3,14 @@ package io.ruthven.loadgen.traffic;
 import io.ruthven.loadgen.measure.Timeline;
 import java.util.List;
 
-/** Gateways that share a rate equally and are measured together. Read {@code timeline} only when they are drained. */
+/** Gateways that share a rate and are measured together. Read {@code timeline} only when they are drained. */
 public record GatewayGroup(List<Gateway> gateways, Timeline timeline) {
     /** Starts Poisson arrivals at a total of {@code fillsPerSecond}. */
     public void startOpenLoop(long fillsPerSecond) {
-        gateways.forEach(gateway -> gateway.startOpenLoop((double) fillsPerSecond / gateways.size()));
+        for (int index = 0; index < gateways.size(); index++) {
+            Gateway gateway = gateways.get(index);
+            gateway.startOpenLoop(fillsPerSecond * gateway.getTraffic().getRateShare(index, gateways.size()));
+        }
     }
 
     /** Starts to send at least {@code fillCount} fills in total, as fast as they are acknowledged. */

@@ -2,12 +2,17 @@ package io.ruthven.loadgen.traffic;
 
 import io.ruthven.loadgen.workload.RandomBits;
 
-/** How the rate varies with time. It depends on the clock alone, so all gateways have their bursts together. */
+/** How the rate varies with time and between gateways. Time is that of the clock, so all gateways have their bursts together. */
 public enum Traffic {
     STEADY,
 
     /** Four bursts a second, each of 1 to 10 ms at ten times the mean rate. Half of the fills also arrive as copies. */
-    BURSTY;
+    BURSTY,
+    /** Steady, but ten gateways send 40% of the fills, unless that is less than an equal share. */
+    SKEWED;
+
+    private static final int BUSY_GATEWAY_COUNT = 10;
+    private static final double BUSY_GATEWAY_SHARE = 0.04;
 
     private static final long PERIOD_NS = 250_000_000;
     private static final long MIN_BURST_NS = 1_000_000;
@@ -19,8 +24,18 @@ public enum Traffic {
     /** A time span until {@code endNs} whose rate is {@code factor} times the mean. */
     record Phase(long endNs, double factor) {}
 
+    /** Returns the fraction of the total rate that the gateway with {@code index} sends. */
+    public double getRateShare(int index, int gatewayCount) {
+        if (this != SKEWED || gatewayCount * BUSY_GATEWAY_SHARE <= 1) {
+            return 1.0 / gatewayCount;
+        }
+        return index < BUSY_GATEWAY_COUNT
+                ? BUSY_GATEWAY_SHARE
+                : (1 - BUSY_GATEWAY_COUNT * BUSY_GATEWAY_SHARE) / (gatewayCount - BUSY_GATEWAY_COUNT);
+    }
+
     Phase findPhase(long timeNs) {
-        if (this == STEADY) {
+        if (this != BURSTY) {
             return new Phase(Long.MAX_VALUE / 2, 1);
         }
         long period = Math.floorDiv(timeNs, PERIOD_NS);
