@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +36,11 @@ final class ClusterSessions {
     private final Runnable onChanged;
     private final List<ReplicaSession> sessions = new ArrayList<>();
     private boolean isClosed;
+    private long leaderTerm;
 
     // Written on the event loop, read from any thread.
     private volatile int leaderId;
+    private final AtomicLong electionCount = new AtomicLong();
     private volatile List<Integer> slowReplicaIds = List.of();
     private volatile String failureText = "";
 
@@ -87,6 +90,10 @@ final class ClusterSessions {
 
     int getLeaderId() {
         return leaderId;
+    }
+
+    long getElectionCount() {
+        return electionCount.get();
     }
 
     boolean isSlow(int replicaId) {
@@ -179,6 +186,10 @@ final class ClusterSessions {
         }
         ReplicaSession target = findSubmissionTarget();
         leaderId = target != null && target.isLeader() ? target.getReplicaId() : 0;
+        if (target != null && target.knowsLeader() && target.getTerm() > leaderTerm) {
+            electionCount.addAndGet(leaderTerm == 0 ? 0 : 1);
+            leaderTerm = target.getTerm();
+        }
         slowReplicaIds = sessions.stream()
                 .filter(ReplicaSession::isSlow)
                 .map(ReplicaSession::getReplicaId)

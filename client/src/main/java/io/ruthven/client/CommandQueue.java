@@ -15,22 +15,24 @@ final class CommandQueue {
 
     private final int maxPendingCommands;
     private final Executor loop;
-    private final Runnable onNonEmpty;
+    private final Runnable onSendable;
     private final ArrayDeque<Runnable> capacityCallbacks = new ArrayDeque<>();
     private final ArrayDeque<CommandBatch> batches = new ArrayDeque<>();
     private final ArrayDeque<CommandBatch> pool = new ArrayDeque<>();
     private final ByteReader reader = new ByteReader(new byte[0]);
     private int pendingCommands;
     private int pendingBytes;
+    private int queuedCount;
     private long submittedCount;
     private long completedCount;
     private int waiterCount;
     private boolean isClosed;
 
-    CommandQueue(int maxPendingCommands, Executor loop, Runnable onNonEmpty) {
+    /** {@code onSendable} runs when the queue gets its first command, and when its frame stops being small. */
+    CommandQueue(int maxPendingCommands, Executor loop, Runnable onSendable) {
         this.loop = loop;
         this.maxPendingCommands = maxPendingCommands;
-        this.onNonEmpty = onNonEmpty;
+        this.onSendable = onSendable;
     }
 
     synchronized boolean offerCommand(byte[] command, int offset, int length, long token, ResultListener listener) {
@@ -42,9 +44,8 @@ final class CommandQueue {
             return false;
         }
         CommandBatch batch = batches.peekLast();
-        if (batch == null) {
-            onNonEmpty.run();
-        }
+        boolean wasEmpty = batch == null;
+        boolean wasSmall = hasSmallFrame();
         if (batch == null || !batch.hasCapacityFor(1, length)) {
             batch = pool.isEmpty() ? new CommandBatch() : pool.removeLast();
             batch.setFirstSequence(submittedCount);
@@ -54,6 +55,10 @@ final class CommandQueue {
         submittedCount++;
         pendingCommands++;
         pendingBytes += length;
+        queuedCount++;
+        if (wasEmpty || (wasSmall && !hasSmallFrame())) {
+            onSendable.run();
+        }
         return true;
     }
 
@@ -105,7 +110,13 @@ final class CommandQueue {
         return pendingCommands;
     }
 
+    /** Returns whether the queue has a few commands, to which more could be added. */
+    synchronized boolean hasSmallFrame() {
+        return queuedCount > 0 && queuedCount < FramePacer.FULL_FRAME_COMMAND_COUNT && !isFull();
+    }
+
     synchronized void drainBatches(Collection<CommandBatch> target, long nowNs) {
+        queuedCount = 0;
         for (CommandBatch batch = batches.poll(); batch != null; batch = batches.poll()) {
             batch.markSealed(nowNs);
             target.add(batch);

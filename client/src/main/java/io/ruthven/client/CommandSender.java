@@ -31,25 +31,6 @@ final class CommandSender {
     /** Bounds how much one merge postpones the timeout of a command. */
     private static final long MAX_MERGE_INTERVAL_NS = 25_000_000;
 
-    /**
-     * A frame costs the leader as much as a dozen fills, and the network two packets. Frames are therefore paced once
-     * this many commands are unanswered, or the batches in flight span {@link #MIN_PACED_SPAN_NS}.
-     */
-    private static final int MIN_PACED_COMMANDS = 8;
-
-    private static final long MIN_PACED_SPAN_NS = 2_000_000;
-
-    /** The interval between paced frames is the span divided by this, up to {@link #MAX_PACING_INTERVAL_NS}. */
-    private static final int MIN_FRAMES_PER_SPAN = 3;
-
-    private static final long MAX_PACING_INTERVAL_NS = 2_000_000;
-
-    /** A short span has only two frames: in a burst, the leader saves more time than the commands wait. */
-    private static final long MAX_HALF_SPAN_INTERVAL_NS = 1_500_000;
-
-    /** Overrides these limits, so that the frames sent to a silent leader grow with the logarithm of the silence. */
-    private static final int MAX_FRAMES_PER_SPAN = 16;
-
     private static final long DRAIN_TIMEOUT_NS = 100_000_000;
 
     private final long clientId;
@@ -59,6 +40,7 @@ final class CommandSender {
     private final ClusterSessions sessions;
     private final long timeoutNs;
     private final CommandQueue queue;
+    private final FramePacer pacer;
 
     /** Batches of the current attempt. They precede those in {@link #unsent} in submission order. */
     private final ArrayDeque<CommandBatch> inFlight = new ArrayDeque<>();
@@ -99,6 +81,7 @@ final class CommandSender {
         this.sessions = sessions;
         this.timeoutNs = settings.timeout().toNanos();
         this.lastProgressNs = clock.getMonotonicNs();
+        this.pacer = new FramePacer(lastProgressNs);
         Runnable sendTask = this::sendBatches;
         this.queue = new CommandQueue(settings.maxPendingCommands(), loop, () -> loop.execute(sendTask));
     }
@@ -126,6 +109,7 @@ final class CommandSender {
                         < DRAIN_TIMEOUT_NS;
         if (!isDraining && !Objects.equals(route, target)) {
             target = route;
+            pacer.resetRoute();
             retryDelayNs = 0;
             startAttempt();
             sendBatches();
@@ -140,7 +124,10 @@ final class CommandSender {
             loop.schedule(remainingNs, () -> checkRoute(clock.getMonotonicNs()));
         }
         onSessionsChanged();
-        queue.drainBatches(unsent, nowNs);
+        if (getMaxPacingIntervalNs() == 0 || computePacingDelayNs(nowNs) <= 0) {
+            // A command's timeout starts when it is drained.
+            queue.drainBatches(unsent, nowNs);
+        }
         Failure refusal = sessions.findPermanentFailure();
         if (refusal != null) {
             abandonBatches(toReason(refusal.code()));
@@ -160,14 +147,12 @@ final class CommandSender {
     }
 
     void close() {
-        queue.drainBatches(unsent, clock.getMonotonicNs());
         abandonBatches(Reason.CLIENT_CLOSED);
     }
 
     /** Without a leader, commands stay in the queue, where they merge into large batches for the retry burst. */
     private void sendBatches() {
         if (stopReason != null) {
-            queue.drainBatches(unsent, clock.getMonotonicNs());
             abandonBatches(stopReason);
             return;
         }
@@ -188,6 +173,7 @@ final class CommandSender {
             }
             inFlight.add(batch);
             if (!batch.isAnswered()) {
+                pacer.recordSend(nowNs);
                 sendBatch(batch, target);
             }
         }
@@ -205,23 +191,35 @@ final class CommandSender {
     }
 
     private long computePacingDelayNs(long nowNs) {
-        if (inFlight.isEmpty() || !unsent.isEmpty()) {
+        if (!unsent.isEmpty()) {
             return 0;
+        }
+        long contentionDelayNs = computeContentionDelayNs(nowNs);
+        if (contentionDelayNs > 0 || inFlight.isEmpty()) {
+            return contentionDelayNs;
         }
         long newestNs = inFlight.getLast().getSealedNs();
         long spanNs = newestNs - inFlight.getFirst().getSealedNs();
-        if (spanNs < MIN_PACED_SPAN_NS && queue.getPendingCommandCount() < MIN_PACED_COMMANDS) {
+        return FramePacer.computePipelineIntervalNs(spanNs, queue.getPendingCommandCount()) - (nowNs - newestNs);
+    }
+
+    private long getMaxPacingIntervalNs() {
+        return target == null ? 0 : target.connection().getMaxPacingIntervalNs();
+    }
+
+    /** Is positive only while the replica has many submitting sessions. */
+    private long computeContentionDelayNs(long nowNs) {
+        long maxIntervalNs = getMaxPacingIntervalNs();
+        if (maxIntervalNs == 0 || !queue.hasSmallFrame()) {
             return 0;
         }
-        long intervalNs = Math.max(
-                Math.min(spanNs / 2, MAX_HALF_SPAN_INTERVAL_NS),
-                Math.min(spanNs / MIN_FRAMES_PER_SPAN, MAX_PACING_INTERVAL_NS));
-        return Math.max(intervalNs, spanNs / MAX_FRAMES_PER_SPAN) - (nowNs - newestNs);
+        long oldestAgeNs = inFlight.isEmpty() ? 0 : nowNs - inFlight.getFirst().getSealedNs();
+        return pacer.computeContentionDelayNs(nowNs, maxIntervalNs, oldestAgeNs);
     }
 
     /** The long timer that a silent leader left behind must not postpone the frames that follow its silence. */
     private void scheduleSend(long nowNs, long delayNs) {
-        if (!isSendScheduled || nowNs + delayNs - scheduledSendNs < -MAX_PACING_INTERVAL_NS) {
+        if (!isSendScheduled || nowNs + delayNs - scheduledSendNs < -FramePacer.MAX_PACING_INTERVAL_NS) {
             isSendScheduled = true;
             scheduledSendNs = nowNs + delayNs;
             loop.schedule(delayNs, scheduledSendTask);
@@ -274,6 +272,7 @@ final class CommandSender {
 
         router.onResultsReceived();
         lastProgressNs = clock.getMonotonicNs();
+        pacer.recordLatency(lastProgressNs - batch.getSealedNs());
         timeoutReason = Reason.TIMEOUT;
         deliverResults(true);
         if (isDraining) {
@@ -309,6 +308,7 @@ final class CommandSender {
     }
 
     private void abandonBatches(Reason reason) {
+        queue.drainBatches(unsent, clock.getMonotonicNs());
         Stream.concat(inFlight.stream(), unsent.stream())
                 .filter(batch -> !batch.isAnswered())
                 .forEach(batch -> batch.setAllResults(

@@ -399,6 +399,11 @@ public final class RuthvenClient implements AutoCloseable {
         return sessions.getLeaderId();
     }
 
+    /** Returns how many leaders this client has seen elected after its first one. Terms skip, so they do not tell that. */
+    public long getElectionCount() {
+        return sessions.getElectionCount();
+    }
+
     /** Returns whether a replica reports that it is slow or behind the leader. */
     public boolean isSlow(int replicaId) {
         return sessions.isSlow(replicaId);

@@ -21,6 +21,9 @@ final class SubmissionRouter {
     /** A session thread sends no heartbeat while it parses a backlog, which is slow until that code is compiled. */
     private static final long PARSE_ALLOWANCE_NS_PER_COMMAND = 25_000;
 
+    /** A replica that paces its clients adds two of those intervals to that of its heartbeats, and may skip one heartbeat. */
+    private static final int PACING_INTERVALS_PER_SILENCE = 4;
+
     /** The handshake and the first commands of a new process take far longer than a round trip. */
     private static final long STARTUP_TIMEOUT_NS = 500_000_000;
 
@@ -118,7 +121,8 @@ final class SubmissionRouter {
             boolean isStarting = route == null ? !hasFoundRoute : !hasReceivedResults;
             long allowanceNs = route == null
                     ? 0
-                    : Math.min(awaitedCommandCount * PARSE_ALLOWANCE_NS_PER_COMMAND, STARTUP_TIMEOUT_NS);
+                    : Math.min(awaitedCommandCount * PARSE_ALLOWANCE_NS_PER_COMMAND, STARTUP_TIMEOUT_NS)
+                            + PACING_INTERVALS_PER_SILENCE * route.connection.getMaxPacingIntervalNs();
             silence.timeoutNs = Math.max(silenceTimeoutNs + allowanceNs, isStarting ? STARTUP_TIMEOUT_NS : 0);
         } else if (silence.alternative == null) {
             if (nowNs - silence.startNs >= silence.timeoutNs) {

@@ -99,6 +99,11 @@ final class ScriptedReplica {
         cluster.advanceMs(0);
     }
 
+    void announcePacing(int maxIntervalMicros) {
+        link.sendResponse(Frame.NOTICE_ID, new Response.PacingNotice(maxIntervalMicros));
+        cluster.advanceMs(0);
+    }
+
     void resetConnection() {
         link.close();
         link.client.onClosed("connection reset");

@@ -65,6 +65,14 @@ class SubmissionTest {
     }
 
     @Test
+    void countsElectionsInsteadOfTerms() {
+        assertThat(client.getElectionCount()).isZero();
+        successor.announceLeader(7_000_000_000L, 2);
+        leader.announceLeader(7_000_000_000L, 2);
+        assertThat(client.getElectionCount()).isEqualTo(1);
+    }
+
+    @Test
     void mergesResentBatchesWithSameSendHistory() {
         var first = client.submit(createFill("a"));
         leader.takeCall();

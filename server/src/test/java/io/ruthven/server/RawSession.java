@@ -31,6 +31,7 @@ final class RawSession implements DialHandler {
     private final BlockingQueue<Response> responses = new LinkedBlockingQueue<>();
     private final CompletableFuture<Long> term = new CompletableFuture<>();
     private volatile boolean isClosed;
+    private volatile int maxPacingIntervalMicros;
     private Connection connection;
     private long attempt;
 
@@ -100,6 +101,10 @@ final class RawSession implements DialHandler {
         loop.execute(() -> connection.setReadEnabled(enabled));
     }
 
+    int getMaxPacingIntervalMicros() {
+        return maxPacingIntervalMicros;
+    }
+
     boolean isClosed() {
         return isClosed;
     }
@@ -118,6 +123,8 @@ final class RawSession implements DialHandler {
         Response response = (Response) Frame.decode(buffer, offset, length).message();
         if (response instanceof Response.LeaderNotice notice) {
             term.complete(notice.term());
+        } else if (response instanceof Response.PacingNotice notice) {
+            maxPacingIntervalMicros = notice.maxIntervalMicros();
         } else {
             responses.add(response);
         }

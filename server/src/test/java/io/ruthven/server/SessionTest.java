@@ -71,6 +71,22 @@ class SessionTest {
     }
 
     @Test
+    void announcesPacingOnceManySessionsSubmit() {
+        List<RawSession> sessions = Stream.generate(() -> CLUSTER.openLeaderSession(ADMINISTRATOR))
+                .limit(40)
+                .toList();
+        assertThat(sessions).allMatch(idle -> idle.getMaxPacingIntervalMicros() == 0);
+
+        waitUntil("a pacing notice", () -> {
+            sessions.forEach(gateway -> gateway.sendFrame(
+                    RawSession.encodeFrame(gateway.createSubmit(RawSession.encodeCommands(CLUSTER.createFill(1))))));
+            sessions.forEach(RawSession::awaitResponse);
+            return sessions.stream().allMatch(gateway -> gateway.getMaxPacingIntervalMicros() == 3200);
+        });
+        sessions.forEach(RawSession::close);
+    }
+
+    @Test
     void oversizedFrameClosesTheConnection() {
         session.sendFrame(new byte[2 * Request.Submit.MAX_COMMAND_BYTES]);
 

@@ -65,7 +65,7 @@ public final class JobOptions {
             names = "--traffic",
             paramLabel = "steady|bursty|skewed",
             description = "Bursty adds bursts of ten times the rate, and copies of half the fills. Skewed lets ten"
- + " gateways send 40%% (default: steady).")
+                    + " gateways send 40%% (default: steady).")
     private Traffic traffic = Traffic.STEADY;
 
     @Option(names = "--seed", paramLabel = "S", description = "Selects the book and the fills (default: random).")

@@ -53,7 +53,9 @@ public final class Dialer {
     public Attempt connect(
             EventLoop loop, int replicaId, Purpose purpose, @Nullable UUID clusterId, DialHandler handler) {
         Attempt attempt = new Attempt(loop, replicaId, purpose, clusterId, handler);
-        attempt.startHandshake(HandshakeMessage.PROTOCOL_VERSION);
+        // Only a session gains from pacing, and a replica without it would make the others dial twice.
+        attempt.startHandshake(
+                purpose == Purpose.SESSION ? HandshakeMessage.PROTOCOL_VERSION : HandshakeMessage.PACING_VERSION - 1);
         return attempt;
     }
 
@@ -69,7 +71,7 @@ public final class Dialer {
         }
     }
 
-    /** One call of {@link #connect}. It takes a second socket if the replica supports only protocol version 1. */
+    /** One call of {@link #connect}. It takes another socket for each protocol version that the replica refuses. */
     public final class Attempt {
         private final EventLoop loop;
         private final int replicaId;
@@ -206,7 +208,7 @@ public final class Dialer {
         private void abortHandshake(Refusal refusal) {
             connection.close();
             if (refusal.cause() == Cause.PROTOCOL_ERROR && hello.protocolVersion() > 1) {
-                attempt.startHandshake(1);
+                attempt.startHandshake(hello.protocolVersion() - 1);
             } else {
                 handler.onRefused(refusal);
             }

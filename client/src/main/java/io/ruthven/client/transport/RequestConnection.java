@@ -3,7 +3,6 @@ package io.ruthven.client.transport;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
-import io.ruthven.protocol.handshake.HandshakeMessage;
 import io.ruthven.protocol.handshake.HandshakeMessage.Refusal;
 import io.ruthven.protocol.handshake.HandshakeMessage.Welcome;
 import io.ruthven.protocol.handshake.Purpose;
@@ -59,6 +58,7 @@ public final class RequestConnection {
     private long receivedFrameCount;
     private volatile @Nullable Connection connection;
     private int protocolVersion;
+    private long maxPacingIntervalNs;
     private @Nullable UUID clusterId;
     private @Nullable Failure closeCause;
 
@@ -99,7 +99,7 @@ public final class RequestConnection {
     /** Does {@link #send} for a submission that has a sequence. */
     public void sendSubmission(SubmitHeader header, ByteWriter commands, ResultsConsumer consumer) {
         Connection current = connection;
-        if (current == null || closeCause != null || protocolVersion < HandshakeMessage.PROTOCOL_VERSION) {
+        if (current == null || closeCause != null || protocolVersion == 1) {
             send(header.readRequest(new ByteReader(commands.getArray(), 0, commands.getLength())), consumer);
             return;
         }
@@ -153,6 +153,11 @@ public final class RequestConnection {
     public int getPartialByteCount() {
         Connection current = connection;
         return current == null ? 0 : current.getPartialByteCount();
+    }
+
+    /** Returns the value of the latest {@link Response.PacingNotice}, or 0. */
+    public long getMaxPacingIntervalNs() {
+        return maxPacingIntervalNs;
     }
 
     /** Returns the cluster that the replica named in the handshake, if any. */
@@ -259,6 +264,8 @@ public final class RequestConnection {
             }
             if (frame.message() instanceof Response.LeaderNotice notice) {
                 observer.onNotice(notice);
+            } else if (frame.message() instanceof Response.PacingNotice notice) {
+                maxPacingIntervalNs = notice.maxIntervalMicros() * 1000L;
             } else if (frame.message() instanceof Response response) {
                 deliverResponse(frame.requestId(), response);
             } else {

@@ -180,7 +180,8 @@ public final class RuthvenTarget implements Target, AutoCloseable {
             leader = client.getStatus().join().replicas().stream()
                     .filter(status -> status.role() == ReplicaStatus.Role.LEADER)
                     .max(Comparator.comparingLong(ReplicaStatus::term))
-                    .map(status -> new Leader(status.replicaId(), status.term(), status.checkpointPosition()));
+                    .map(status ->
+                            new Leader(status.replicaId(), client.getElectionCount(), status.checkpointPosition()));
         } while (leader.isEmpty());
         return leader.get();
     }

@@ -113,7 +113,11 @@ public final class Generator implements AutoCloseable {
             EventLoop loop = poller.getLoop();
             loop.execute(() -> {
                 Gateway gateway = new Gateway(
-                        poller, gatewaySettings, source, ring, listener -> target.openSession(platform, loop, listener));
+                        poller,
+                        gatewaySettings,
+                        source,
+                        ring,
+                        listener -> target.openSession(platform, loop, listener));
                 if (!copyQueues.isEmpty()) {
                     gateway.linkCopies(copyQueues.get(ownIndex), copyQueues.get(nextIndex));
                 }

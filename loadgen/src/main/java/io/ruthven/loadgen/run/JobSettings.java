@@ -41,7 +41,11 @@ public record JobSettings(
 
     public JobSettings {
         checkRange("gateways", gatewayCount, 1, MAX_GATEWAY_COUNT);
-        checkRange("partition", partitionIndex + 1L, 1, Math.min(MAX_PARTITION_COUNT, MAX_SOURCE_ID / countSources(gatewayCount, idFormat)));
+        checkRange(
+                "partition",
+                partitionIndex + 1L,
+                1,
+                Math.min(MAX_PARTITION_COUNT, MAX_SOURCE_ID / countSources(gatewayCount, idFormat)));
         checkRange("rate", fillsPerSecond, 1, 100_000_000);
         checkRange(
                 "duration in ms", duration.toMillis(), 100, Duration.ofDays(1).toMillis());

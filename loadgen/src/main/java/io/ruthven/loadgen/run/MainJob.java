@@ -154,7 +154,7 @@ public final class MainJob implements AutoCloseable {
                 replicaCores,
                 shardCores,
                 generatorCores,
-                leaderAfter.term() - leaderBefore.term(),
+                leaderAfter.electionCount() - leaderBefore.electionCount(),
                 leaderAfter.checkpointPosition() > leaderBefore.checkpointPosition());
         periods.add(period);
         return period;

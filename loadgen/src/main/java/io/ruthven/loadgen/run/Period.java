@@ -7,7 +7,7 @@ import io.ruthven.loadgen.measure.Interval;
  *
  * @param replicaCores the highest CPU use of any local replica that ran throughout, or 0 if there is none
  * @param shardCores the same for shard servers
- * @param electionCount the increase of the leader's term
+ * @param electionCount the number of leaders that were elected, including transfers
  */
 public record Period(
         Interval interval,

@@ -32,7 +32,7 @@ public interface Target {
     }
 
     /** The leader's view of the cluster. */
-    record Leader(int replicaId, long term, long checkpointPosition) {}
+    record Leader(int replicaId, long electionCount, long checkpointPosition) {}
 
     /** Returns a new platform for the gateways' event loops. */
     Platform openPlatform(Consumer<Throwable> fatalErrorHandler);

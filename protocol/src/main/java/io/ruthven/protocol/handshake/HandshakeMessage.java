@@ -11,7 +11,11 @@ import org.jspecify.annotations.Nullable;
  * Refusal in place of any of its messages, and then closes the connection.
  */
 public sealed interface HandshakeMessage {
-    int PROTOCOL_VERSION = 2;
+    int PROTOCOL_VERSION = 3;
+
+    /** The first version with pacing notices. It changes nothing for connections other than sessions. */
+    int PACING_VERSION = 3;
+
     int MAX_FRAME_BYTES = 1024;
 
     byte[] encode();

@@ -81,6 +81,7 @@ public record Frame(long requestId, Message message) {
                         in.readBoolean(),
                         in.hasRemaining() && in.readBoolean(),
                         in.hasRemaining() && in.readBoolean())),
+        new Type(73, Response.PacingNotice.class, in -> new Response.PacingNotice(readCount(in))),
         new Type(71, ReplicaStatus.class, ReplicaStatus::decode),
         new Type(21, Request.GetIntakeStatus.class, in -> new Request.GetIntakeStatus()),
         new Type(72, IntakeStatus.class, IntakeStatus::decode),
@@ -88,7 +89,9 @@ public record Frame(long requestId, Message message) {
 
     /** Returns the frame to send on a connection that has negotiated {@code protocolVersion}. */
     public Frame downgradeTo(int protocolVersion) {
+        // Version 2 has the layouts of version 3, but fewer reason codes.
         return protocolVersion == HandshakeMessage.PROTOCOL_VERSION
+                        || (protocolVersion > 1 && !(message instanceof Results))
                 ? this
                 : new Frame(requestId, message.downgradeTo(protocolVersion));
     }

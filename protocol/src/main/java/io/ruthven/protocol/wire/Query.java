@@ -227,6 +227,11 @@ public sealed interface Query {
         private static final int TYPE = 16;
 
         @Override
+        public boolean isSupportedBy(int protocolVersion) {
+            return protocolVersion > 2;
+        }
+
+        @Override
         public void encode(ByteWriter writer) {
             writer.writeByte(TYPE);
         }

@@ -12,6 +12,7 @@ public sealed interface Response extends Message
                 Response.Done,
                 Response.Failure,
                 Response.LeaderNotice,
+                Response.PacingNotice,
                 ReplicaStatus,
                 IntakeStatus {
 
@@ -95,6 +96,14 @@ public sealed interface Response extends Message
             if (tracksClients || isSlow) {
                 writer.writeBoolean(tracksClients).writeBoolean(isSlow);
             }
+        }
+    }
+
+    /** Sent when its value changes. Commands may accumulate for this long, because many sessions submit; 0 ends that. */
+    record PacingNotice(int maxIntervalMicros) implements Response {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            writer.writeVarLong(maxIntervalMicros);
         }
     }
 }

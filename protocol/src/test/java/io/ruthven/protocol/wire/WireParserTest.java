@@ -46,6 +46,7 @@ class WireParserTest {
             new Response.Done(),
             new Response.Failure(ErrorCode.OVERLOADED, "text"),
             new Response.LeaderNotice(2, 3, true),
+            new Response.PacingNotice(48_000),
             new ReplicaStatus(
                     1,
                     ID,
@@ -96,8 +97,8 @@ class WireParserTest {
 
     @Test
     void refusesNewerProtocolVersionByNumber() {
-        assertThatThrownBy(() -> HandshakeMessage.decode(new byte[] {'H', 3}, 0, 2))
-                .hasMessage("protocol version 3 is not supported; expected 1 to 2");
+        assertThatThrownBy(() -> HandshakeMessage.decode(new byte[] {'H', 4}, 0, 2))
+                .hasMessage("protocol version 4 is not supported; expected 1 to 3");
     }
 
     @Property(seed = "1", tries = 20_000)

@@ -28,7 +28,10 @@ final class NioEventLoop implements EventLoop {
     private static final long SHRINK_INTERVAL_NS = 10_000 * NS_PER_MS;
 
     /** Tasks, agents and writes run after this many sockets, so that a response does not wait for every read. */
-    private static final int MAX_KEYS_PER_ITERATION = 3;
+    private static final int MIN_KEYS_PER_ITERATION = 3;
+
+    /** Hundreds of ready sockets take only this many iterations, so that they share hand-offs and keep up with the writes. */
+    private static final int MAX_ITERATIONS_PER_SELECT = 8;
 
     private final NioPlatform platform;
     private final SpinPolicy spinPolicy;
@@ -42,6 +45,7 @@ final class NioEventLoop implements EventLoop {
     private final ArrayDeque<Timer> spareTimers = new ArrayDeque<>();
     private final List<Agent> agents = new ArrayList<>();
     private final ArrayDeque<NioConnection> connectionsToFlush = new ArrayDeque<>();
+    private int keysPerIteration;
     private long timerCount;
     private long iterationNs = System.nanoTime();
     private boolean hasWork;
@@ -150,6 +154,7 @@ final class NioEventLoop implements EventLoop {
     private boolean runIteration() throws IOException {
         if (readyKeys.isEmpty()) {
             selectKeys(!shouldPoll());
+            keysPerIteration = Math.max(MIN_KEYS_PER_ITERATION, readyKeys.size() / MAX_ITERATIONS_PER_SELECT);
         }
         boolean hadEvent = dispatchReadyKeys();
         // Tasks that these submit wait one iteration, so sockets cannot starve.
@@ -179,7 +184,7 @@ final class NioEventLoop implements EventLoop {
     }
 
     private boolean dispatchReadyKeys() {
-        int keyCount = Math.min(readyKeys.size(), MAX_KEYS_PER_ITERATION);
+        int keyCount = Math.min(readyKeys.size(), keysPerIteration);
         for (int index = 0; index < keyCount; index++) {
             dispatchKey(readyKeys.remove());
         }

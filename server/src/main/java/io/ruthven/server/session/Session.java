@@ -4,6 +4,7 @@ import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.CommandType;
+import io.ruthven.protocol.handshake.HandshakeMessage;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Frame;
 import io.ruthven.protocol.wire.Query;
@@ -32,13 +33,20 @@ final class Session extends RequestSession {
     private final Sequencer sequencer;
     private final ByteReader frameReader = new ByteReader(new byte[0]);
     private final SubmitHeader submitHeader = new SubmitHeader();
+    private final boolean isPaced;
     private Principal principal;
     private SubmissionPipeline submissions;
 
     /** Null for a session that is itself forwarded, and for a client that does not expect forwarding. */
     private @Nullable Forwarder forwarder;
 
-    private boolean isHeartbeatDue;
+    /** Whether a heartbeat interval has begun with a submission unanswered since the last frame to the client, and when. */
+    private boolean isSilent;
+
+    private long silenceStartNs;
+
+    private long submitterPeriod = SubmitterCount.NO_PERIOD;
+    private int announcedPacingMicros;
     private boolean hasPartialFrame;
 
     /** When the incomplete frame began to arrive, or was last answered by a heartbeat. */
@@ -51,6 +59,9 @@ final class Session extends RequestSession {
         this.owner = owner;
         this.sequencer = owner.sequencer;
         this.principal = principal;
+        isPaced = protocolVersion >= HandshakeMessage.PACING_VERSION
+                && !principal.role().isReplica()
+                && principal.role() != Role.SHARD;
         submissions = createPipeline(principal);
         forwarder = protocolVersion > 1 ? new Forwarder(owner, principal) : null;
     }
@@ -100,12 +111,27 @@ final class Session extends RequestSession {
         }
     }
 
-    /** Lets a client whose submissions have waited for a whole interval tell a slow commit from a lost link. */
-    void sendHeartbeatIfDue() {
-        if (isHeartbeatDue && (forwarder == null || !forwarder.pollSilence())) {
+    /**
+     * Lets a client whose submissions have waited for a whole interval tell a slow commit from a lost link. A paced client
+     * waits longer, because heartbeats for a thousand sessions would cost as much as their results.
+     */
+    void sendHeartbeatIfDue(long nowNs) {
+        boolean isDue = isSilent && nowNs - silenceStartNs >= 2 * 1000L * announcedPacingMicros;
+        if (isDue && (forwarder == null || !forwarder.pollSilence())) {
+            announcePacing();
             sendResponse(Frame.NOTICE_ID, owner.getNotice());
         }
-        isHeartbeatDue = submissionCost > 0 && connection.getUnsentBytes() < MAX_UNSENT_BYTES;
+        silenceStartNs = isSilent ? silenceStartNs : nowNs;
+        isSilent = submissionCost > 0 && connection.getUnsentBytes() < MAX_UNSENT_BYTES;
+    }
+
+    /** Accompanies another frame, so it costs no packet of its own. */
+    private void announcePacing() {
+        int intervalMicros = isPaced ? owner.submitters.getMaxIntervalMicros() : 0;
+        if (intervalMicros != announcedPacingMicros) {
+            announcedPacingMicros = intervalMicros;
+            sendResponse(Frame.NOTICE_ID, new Response.PacingNotice(intervalMicros));
+        }
     }
 
     private SubmissionPipeline createPipeline(Principal principal) {
@@ -119,6 +145,8 @@ final class Session extends RequestSession {
 
     /** The commands are the rest of {@link #frameReader}. */
     private void handleSubmission(long requestId, SubmitHeader request, int cost) {
+        submitterPeriod = owner.submitters.recordSubmission(submitterPeriod, owner.clock.getMonotonicNs());
+        owner.codec.setContended(owner.submitters.getMaxIntervalMicros() > 0);
         RequestConnection route = forwarder == null ? null : forwarder.selectRoute(request);
         if (route == null) {
             submissions.addSubmission(requestId, request, frameReader, cost);
@@ -134,6 +162,7 @@ final class Session extends RequestSession {
     private void completeSubmission(ByteWriter response, int cost) {
         addSubmissionCost(-cost);
         sendFrame(response);
+        announcePacing();
         updateReadInterest();
     }
 
@@ -207,7 +236,7 @@ final class Session extends RequestSession {
 
     @Override
     void sendFrame(ByteWriter frame) {
-        isHeartbeatDue = false;
+        isSilent = false;
         super.sendFrame(frame);
     }
 

@@ -20,6 +20,7 @@ public final class SessionLoop extends RequestLoop {
     final Sequencer sequencer;
     final Outbox toSequencer;
     final SubmissionCodec codec;
+    final SubmitterCount submitters = new SubmitterCount();
 
     /** What the unanswered submissions of all sessions count against their windows. */
     long submissionCost;
@@ -61,7 +62,8 @@ public final class SessionLoop extends RequestLoop {
             isHeartbeatScheduled = true;
             loop.schedule(HEARTBEAT_INTERVAL_NS, () -> {
                 isHeartbeatScheduled = false;
-                noticeReceivers.forEach(Session::sendHeartbeatIfDue);
+                long nowNs = clock.getMonotonicNs();
+                noticeReceivers.forEach(session -> session.sendHeartbeatIfDue(nowNs));
                 scheduleHeartbeats();
             });
         }

@@ -6,7 +6,7 @@ import java.util.Queue;
 
 /** Bounds the prepared commands of one session loop. Each takes about 100 bytes, however short it is in its frame. */
 final class PreparationBudget {
-    private static final int BYTES_PER_COMMAND = 100;
+    static final int BYTES_PER_COMMAND = 100;
     private static final int BYTES_PER_BATCH = 3000;
 
     private final long maxCommandCount;

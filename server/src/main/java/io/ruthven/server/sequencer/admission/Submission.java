@@ -48,6 +48,9 @@ final class Submission {
     /** The number of commands, without the copies, in {@link #batches}. */
     int preparedCount;
 
+    /** What the submission has reserved of {@link SubmissionCodec#contentionWindow}. */
+    int windowCommandCount;
+
     /** The number of batches that a reader thread holds. */
     int lookupCount;
 

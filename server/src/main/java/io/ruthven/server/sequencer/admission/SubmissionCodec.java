@@ -21,6 +21,9 @@ public final class SubmissionCodec {
     private static final int MAX_SPARE_COUNT = 1024;
     private static final int MAX_SPARE_BYTES = 4 << 20;
 
+    /** 32,768 commands, which a loop prepares in about 20 ms. */
+    private static final long CONTENTION_WINDOW_BYTES = 32_768 * PreparationBudget.BYTES_PER_COMMAND;
+
     private record Stages(FillResolver resolver, RetryFinder retryFinder) {}
 
     /** Reaches the session loop from any thread. */
@@ -37,8 +40,15 @@ public final class SubmissionCodec {
     /** The same for administrators, whom the cut requests of readers must not delay. */
     final PreparationBudget administrationBudget;
 
+    /**
+     * A far lower limit than {@link #budget}, while many sessions submit. With a frame of each in preparation, an overloaded
+     * loop would take so long for one iteration that its clients change route and send everything again.
+     */
+    final PreparationBudget contentionWindow = new PreparationBudget(CONTENTION_WINDOW_BYTES);
+
     final LookupMonitor lookups = new LookupMonitor();
     int replayLookupCount;
+    boolean isContended;
 
     private final Admission admission;
     private final Clock clock;
@@ -68,6 +78,11 @@ public final class SubmissionCodec {
         this.loop = loop;
         this.fromSequencer = fromSequencer;
         this.toSequencer = toSequencer;
+    }
+
+    /** Reports whether many sessions of the loop submit. */
+    public void setContended(boolean isContended) {
+        this.isContended = isContended;
     }
 
     /** Runs on the sequencer, which itself resolves the batches that arrive while {@code state} is null. */

@@ -92,10 +92,12 @@ public final class SubmissionPipeline {
     void sendResponse(Submission submission) {
         mixedSubmissionCount -= submission.copies.hasOnlyFills() ? 0 : 1;
         int commandCount = countReservedCommands(submission);
+        int windowCommandCount = submission.windowCommandCount;
         PreparationBudget budget = selectBudget(submission);
         responder.accept(codec.encodeResponse(submission, protocolVersion), submission.cost);
         reservedCommandCount -= commandCount;
         budget.releaseCommands(commandCount);
+        codec.contentionWindow.releaseCommands(windowCommandCount);
         if (reservedCommandCount == 0 && !awaitedBudgets.isEmpty()) {
             advanceSubmissions();
         }
@@ -139,19 +141,28 @@ public final class SubmissionPipeline {
     private boolean tryReserveBudget(Submission submission) {
         int commandCount = countReservedCommands(submission);
         PreparationBudget budget = selectBudget(submission);
-        if (budget.isExhausted() && reservedCommandCount + commandCount > PreparedBatch.MAX_COMMAND_COUNT) {
-            if (!awaitedBudgets.contains(budget)) {
-                awaitedBudgets.add(budget);
-                budget.addWaiter(() -> {
-                    awaitedBudgets.remove(budget);
-                    advanceSubmissions();
-                });
-            }
+        boolean usesWindow = codec.isContended && submission.boundaryCommandCount == 0;
+        if (reservedCommandCount + commandCount > PreparedBatch.MAX_COMMAND_COUNT
+                && (waitIfExhausted(budget) || (usesWindow && waitIfExhausted(codec.contentionWindow)))) {
             return false;
         }
         reservedCommandCount += commandCount;
         budget.reserveCommands(commandCount);
+        submission.windowCommandCount = usesWindow ? submission.commandCount : 0;
+        codec.contentionWindow.reserveCommands(submission.windowCommandCount);
         return true;
+    }
+
+    /** Returns whether {@code budget} is exhausted, in which case this pipeline continues when it is its turn. */
+    private boolean waitIfExhausted(PreparationBudget budget) {
+        if (budget.isExhausted() && !awaitedBudgets.contains(budget)) {
+            awaitedBudgets.add(budget);
+            budget.addWaiter(() -> {
+                awaitedBudgets.remove(budget);
+                advanceSubmissions();
+            });
+        }
+        return budget.isExhausted();
     }
 
     private PreparationBudget selectBudget(Submission submission) {
@@ -177,9 +188,22 @@ public final class SubmissionPipeline {
         if (batch != null) {
             countLookups(batch, 1);
             codec.lookups.addLookup(batch);
+            if (batch.isLikelyReplay()) {
+                leaveWindow(batch.getSubmission());
+            }
         }
         if (unprepared.element().isPrepared()) {
             prepared.add(unprepared.remove());
+        }
+    }
+
+    /** A replay waits for the disk, and must not make other connections wait with it. */
+    private void leaveWindow(Submission submission) {
+        int commandCount = submission.windowCommandCount;
+        submission.windowCommandCount = 0;
+        if (commandCount > 0) {
+            // The release resumes waiting pipelines, which must not reenter this one.
+            codec.loop.execute(() -> codec.contentionWindow.releaseCommands(commandCount));
         }
     }
 

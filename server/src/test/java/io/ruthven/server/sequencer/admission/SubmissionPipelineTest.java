@@ -68,6 +68,22 @@ class SubmissionPipelineTest {
     }
 
     @Test
+    void contendedLoopPreparesOneWindowAndResumesConnectionsInTurn() {
+        codec.setContended(true);
+        for (int connection = 0; connection < 16; connection++) {
+            submitFrame(openPipeline(category -> true), new byte[8192]);
+        }
+        assertThat(admissionTasks).hasSize(4);
+
+        submitFrame(openPipeline(category -> true), new byte[100]);
+        assertThat(admissionTasks).as("with a frame of one batch").hasSize(5);
+
+        codec.contentionWindow.releaseCommands(8192);
+        runLoopTasks();
+        assertThat(admissionTasks).hasSize(6);
+    }
+
+    @Test
     void cutRequestsOfReadersDelayNoAdministrator() {
         codec.boundaryBudget.reserveCommands(Integer.MAX_VALUE);
 
@@ -108,6 +124,10 @@ class SubmissionPipelineTest {
 
     private void submitFrame(SubmissionPipeline pipeline, byte[] commands) {
         pipeline.addSubmission(1, new SubmitHeader(), new ByteReader(commands), 0);
+        runLoopTasks();
+    }
+
+    private void runLoopTasks() {
         while (!loopTasks.isEmpty()) {
             loopTasks.remove().run();
         }
