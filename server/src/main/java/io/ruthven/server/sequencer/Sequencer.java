@@ -275,6 +275,9 @@ public final class Sequencer {
         long nowNs = clock.getMonotonicNs();
         boolean madeProgress = applyCommittedEntries();
         publishLeaderChange();
+        if (store.getUnwrittenCheckpointCount() > 0 && internalCommands.isCheckpointWriteLate()) {
+            store.expediteCheckpoints();
+        }
         madeProgress |= admission.admitBatches(nowNs);
         if (raft.canPropose()) {
             proposals.proposeIfDue(nowNs);
@@ -414,7 +417,7 @@ public final class Sequencer {
     }
 
     private void reportCheckpoint(long position, String checksum) {
-        internalCommands.recordDurableCheckpoint(position);
+        internalCommands.recordDurableCheckpoint(position, store.getCheckpointBytes());
         audit.reportChecksum(
                 new ChecksumReport(Subject.CHECKPOINT, position, environment.replicaId(), 0, checksum), null);
     }

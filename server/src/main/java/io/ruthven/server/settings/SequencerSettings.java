@@ -4,7 +4,8 @@ package io.ruthven.server.settings;
  * When the leader proposes.
  *
  * @param pipelineIntervalNs the longest time that a command waits for an outstanding entry before it gets its own
- * @param checkpointCommandCount the commands after which a checkpoint is due; it bounds the replay at a restart
+ * @param checkpointCommandCount the commands after which a checkpoint is due; it bounds the replay at a restart.
+ *     This limit and the next grow with the size of a checkpoint above 512 MiB
  * @param checkpointLogBytes the log size after which a checkpoint is due, since a small entry still takes a block
  * @param diskReserveBytes the free disk space below which fills are refused
  * @param prepareBatchBytes the committed entries that one worker parses and resolves at a time

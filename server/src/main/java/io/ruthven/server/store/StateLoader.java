@@ -6,6 +6,7 @@ import io.ruthven.rows.position.PositionStore;
 import io.ruthven.runtime.Platform;
 import io.ruthven.state.StateMachine;
 import io.ruthven.storage.sealed.SealedFile;
+import io.ruthven.storage.sealed.SealedFileInfo;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -71,10 +72,16 @@ final class StateLoader {
         new CatalogFiles(environment, historyEnvironment.onCorruptFile()).attachFiles(stateMachine);
         history.setStoredSegments(new ColdFileSet(
                 header, stateMachine.getCheckpoints(), stateMachine.getCuts().getEndOfDayCuts()));
-        String checksum = header.position() == 0
-                ? ""
-                : SealedFile.readInfo(checkpointFiles.directory(), header.getFileName())
-                        .formatChecksum();
-        return new LoadedState(stateMachine, history, header.metadata(), header.listRecentIndexes(), checksum);
+        if (header.position() == 0) {
+            return new LoadedState(stateMachine, history, header.metadata(), header.listRecentIndexes(), "", 0);
+        }
+        SealedFileInfo file = SealedFile.readInfo(checkpointFiles.directory(), header.getFileName());
+        return new LoadedState(
+                stateMachine,
+                history,
+                header.metadata(),
+                header.listRecentIndexes(),
+                file.formatChecksum(),
+                file.size());
     }
 }

@@ -22,7 +22,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -47,7 +46,6 @@ public final class StateStore {
     private final Scrubber scrubber;
     private final CutRebuilder cutRebuilder;
     private final Executor checkpointWriter;
-    private final AtomicInteger checkpointCount = new AtomicInteger();
     private @Nullable LoadedState current;
     private List<HistorySegment> retainedSegments = List.of();
     /** The log indexes of the last checkpoints. Each header has them, so they are the same on every replica. */
@@ -57,6 +55,12 @@ public final class StateStore {
     private CompletableFuture<Void> checkpointsWritten = CompletableFuture.completedFuture(null);
 
     private int unwrittenCheckpointCount;
+    private int checkpointCount;
+    private long checkpointBytes;
+
+    /** The checkpoints up to this number are written without pauses. */
+    private volatile int lastExpeditedNumber;
+
     private volatile long freeBytes;
 
     /** Blocks briefly to discard the scratch files of the previous process. */
@@ -112,6 +116,7 @@ public final class StateStore {
             current = state;
             retainedSegments = state.stateMachine().getCheckpoints().getRecentSegments();
             recentIndexes = state.recentIndexes();
+            checkpointBytes = state.checkpointBytes();
             callback.accept(state);
             if (state.equals(current)) {
                 limitReplay(state.recentIndexes());
@@ -144,7 +149,8 @@ public final class StateStore {
         var unusedRelease = written.thenRun(() -> previous.complete(null));
         checkpointsWritten = written;
         unwrittenCheckpointCount++;
-        int checkpointNumber = checkpointCount.incrementAndGet();
+        expediteCheckpoints();
+        int checkpointNumber = ++checkpointCount;
         int version = state.stateMachine().getVersion();
         List<Long> indexes = version > 1 ? addRecentIndex(metadata.index()) : List.of();
         CompletableFuture<Void> catalogWritten = ready.thenCompose(ignored -> new CatalogFiles(
@@ -169,6 +175,7 @@ public final class StateStore {
                                     snapshot.getCheckpoints(),
                                     state.stateMachine().getCuts().getEndOfDayCuts()));
                     unwrittenCheckpointCount--;
+                    checkpointBytes = file.size();
                     callback.accept(file.formatChecksum());
                     written.complete(null);
                 }
@@ -184,6 +191,16 @@ public final class StateStore {
     /** Returns the number of snapshots that {@link #writeCheckpoint} still holds for the current state. */
     public int getUnwrittenCheckpointCount() {
         return unwrittenCheckpointCount;
+    }
+
+    /** Stops pacing the checkpoints that are unwritten now. */
+    public void expediteCheckpoints() {
+        lastExpeditedNumber = checkpointCount;
+    }
+
+    /** Returns the size of the checkpoint that was written or loaded last. */
+    public long getCheckpointBytes() {
+        return checkpointBytes;
     }
 
     /** Recomputes a retained cut. The future fails with a retryable error while a file that it needs is repaired. */
@@ -244,10 +261,10 @@ public final class StateStore {
         return recovery.getStatusText();
     }
 
-    /** Stops pausing once the next checkpoint is waiting, because each waiting snapshot pins memory. */
+    /** Stops pausing once the next checkpoint is due or waiting, because each waiting snapshot pins memory. */
     private IoPacer createCheckpointPacer(int checkpointNumber) {
         IoPacer pacer = environment.createPacer(environment.settings().writePercent());
-        return step -> (checkpointCount.get() == checkpointNumber ? pacer : IoPacer.UNPACED).runStep(step);
+        return step -> (checkpointNumber > lastExpeditedNumber ? pacer : IoPacer.UNPACED).runStep(step);
     }
 
     private List<Long> addRecentIndex(long index) {

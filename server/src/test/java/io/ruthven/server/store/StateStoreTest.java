@@ -14,6 +14,7 @@ import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.rows.cut.CutSource;
 import io.ruthven.storage.file.DataFile;
 import io.ruthven.storage.file.MemoryDirectory;
+import io.ruthven.storage.sealed.SealedFile;
 import io.ruthven.storage.sealed.SealedFileInfo;
 import io.ruthven.storage.sealed.SealedFileNames;
 import java.io.UncheckedIOException;
@@ -241,6 +242,15 @@ class StateStoreTest {
         replica.applyThrough(10);
         replica.fireTimers();
         assertThat(replica.checkpointRequestCount).isEqualTo(1);
+    }
+
+    @Test
+    void reportsTheSizeOfTheCheckpointThatItWroteOrLoaded() {
+        long expectedBytes =
+                SealedFile.readInfo(peer.directory, getNewestCheckpointName()).size();
+        assertThat(peer.store.getCheckpointBytes()).isEqualTo(expectedBytes);
+        peer.restart();
+        assertThat(peer.store.getCheckpointBytes()).isEqualTo(expectedBytes);
     }
 
     @Test

@@ -64,8 +64,13 @@ public final class InternalCommandProposer {
         checkpointIndex = raft.getAppliedIndex();
     }
 
-    public void recordDurableCheckpoint(long position) {
-        schedule.recordCompletion(position, clock.getMonotonicNs());
+    public void recordDurableCheckpoint(long position, long checkpointBytes) {
+        schedule.recordCompletion(position, checkpointBytes, clock.getMonotonicNs());
+    }
+
+    /** Returns whether the next checkpoint is due before this replica has written the latest. Valid in every role. */
+    public boolean isCheckpointWriteLate() {
+        return schedule.isWriteLate(applier.getWatermark().position(), log.getBytesAfter(checkpointIndex));
     }
 
     public long getCheckpointPosition() {
@@ -82,7 +87,7 @@ public final class InternalCommandProposer {
             proposeGenesis(commonVersion);
         } else if (schedule.isDue(
                         applier.getWatermark().position(), log.getBytesAfter(checkpointIndex), clock.getMonotonicNs())
-                || applier.getState().isCheckpointDue()) {
+                || (!schedule.isWriting() && applier.getState().isCheckpointDue())) {
             proposeCommands(new Checkpoint());
         } else if (applier.getState().getVersion() >= CommandType.RESEND.getMinVersion()
                 && proposals.getResends().hasUnpolledResends()
