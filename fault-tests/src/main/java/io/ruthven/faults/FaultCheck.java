@@ -1,5 +1,8 @@
 package io.ruthven.faults;
 
+import java.util.Map;
+import io.ruthven.client.config.ShardTopology;
+import java.util.stream.Stream;
 import io.ruthven.cli.bench.TemporaryDirectory;
 import io.ruthven.cli.framework.Durations;
 import io.ruthven.cli.local.LocalClusterSettings;
@@ -54,14 +57,23 @@ public final class FaultCheck implements Callable<Integer> {
     @Option(names = "--faults-per-cluster", description = "Start a new cluster after this many, to bound disk use.")
     private int faultsPerCluster = 10;
 
-    @Option(names = "--kinds", split = ",", description = "The faults to inject, in shuffled rounds.")
-    private List<Fault> kinds = List.of(Fault.values());
+    @Option(names = "--kinds", split = ",", description = "The faults to inject, in shuffled rounds. The default is all that apply of ${COMPLETION-CANDIDATES}.")
+    private @Nullable List<Fault> kinds;
 
     @Option(names = "--replicas", description = "3 or 5.")
     private int replicaCount = 3;
 
     @Option(names = "--learners", description = "The number of learners.")
     private int learnerCount = 2;
+
+    @Option(names = "--shards", description = "The number of shard servers. With any, there are no reads and no administration.")
+    private int shardCount = 0;
+
+    @Option(names = "--slices", description = "With --shards, the number of slices.")
+    private int sliceCount = ShardTopology.DEFAULT_SLICE_COUNT;
+
+    @Option(names = "--base-port", description = "The first of 300 ports to use, or 0 for free ports.")
+    private int basePort = LocalClusterSettings.FREE_PORTS;
 
     @Option(
             names = "--max-failover-gap",
@@ -113,6 +125,9 @@ public final class FaultCheck implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (shardCount == 0 && listFaults().stream().anyMatch(Fault::needsShards)) {
+            throw new CommandLine.ParameterException(new CommandLine(this), "--kinds " + kinds + " requires --shards");
+        }
         if (configFile != null) {
             return runCheck(directory -> recordRemoteCluster(directory, Objects.requireNonNull(configFile))) ? 0 : 1;
         }
@@ -128,7 +143,8 @@ public final class FaultCheck implements Callable<Integer> {
     private History recordRemoteCluster(Path directory, Path remoteConfigFile)
             throws IOException, InterruptedException {
         BufferedReader minorityIds = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
-        try (Workload workload = new Workload(ClusterConfig.load(remoteConfigFile), createScript(seed))) {
+        ClusterConfig config = ClusterConfig.load(remoteConfigFile);
+        try (Workload workload = new Workload(config, createScript(seed, !config.getShards().isEmpty()))) {
             workload.startLoad(rate, cutInterval);
             workload.startAdministration(remoteConfigFile, directory, administrationInterval);
             printEvent("load started with seed " + seed);
@@ -148,13 +164,11 @@ public final class FaultCheck implements Callable<Integer> {
     }
 
     private History recordLocalCluster(Path directory, int firstIndex) throws IOException, InterruptedException {
-        Script script = createScript(seed + firstIndex);
+        Script script = createScript(seed + firstIndex, shardCount > 0);
         Random random = new Random(script.seed());
         try (FaultyCluster cluster = new FaultyCluster(
                         directory,
-                        LocalClusterSettings.DEFAULT
-                                .withReplicaCount(replicaCount)
-                                .withLearnerCount(learnerCount));
+new LocalClusterSettings(replicaCount, learnerCount, shardCount, sliceCount, basePort, false, Map.of(), Map.of(), List.of()));
                 Workload workload = new Workload(cluster.startReplicas(), script)) {
             workload.startLoad(rate, cutInterval);
             workload.startAdministration(cluster.getConfigFile(), directory, administrationInterval);
@@ -163,7 +177,7 @@ public final class FaultCheck implements Callable<Integer> {
             List<Fault> round = new ArrayList<>();
             for (int index = firstIndex; index < Math.min(faultCount, firstIndex + faultsPerCluster); index++) {
                 if (round.isEmpty()) {
-                    round.addAll(kinds);
+                    round.addAll(listFaults());
                     Collections.shuffle(round, random);
                 }
                 Fault fault = round.remove(0);
@@ -190,8 +204,12 @@ public final class FaultCheck implements Callable<Integer> {
         }
     }
 
-    private static Script createScript(long scriptSeed) {
-        return new Script(scriptSeed, GATEWAY_COUNT, ACCOUNT_COUNT, INSTRUMENT_COUNT);
+    private List<Fault> listFaults() {
+        return kinds != null ? kinds : Stream.of(Fault.values()).filter(fault -> shardCount > 0 || !fault.needsShards()).toList();
+    }
+
+    private static Script createScript(long scriptSeed, boolean isSharded) {
+        return new Script(scriptSeed, GATEWAY_COUNT, ACCOUNT_COUNT, INSTRUMENT_COUNT, isSharded);
     }
 
     private static History finishHistory(Workload workload) {

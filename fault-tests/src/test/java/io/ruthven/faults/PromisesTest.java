@@ -1,5 +1,6 @@
 package io.ruthven.faults;
 
+import io.ruthven.cli.local.LocalClusterSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.faults.check.History;
@@ -65,6 +66,16 @@ class PromisesTest {
     @Test
     void fiveReplicasSurviveTheLossOfTwo() throws Exception {
         checkPromises(5, Fault.PARTITION, Fault.KILL);
+    }
+
+    @Test
+    void shardServerFailuresChangeNoCut() throws Exception {
+        History history = SmallCluster.recordHistory(
+                directory, LocalClusterSettings.DEFAULT.withShardCount(3).withSliceCount(8), Fault.LOSE_DOMAIN, Fault.KILL_ALL_SHARDS);
+        Violations violations = HistoryChecker.checkHistory(history);
+
+        assertThat(violations.getKinds()).as("%s", violations).isEmpty();
+        assertThat(history.refetches()).extracting(History.Refetch::replicaId).contains(1, 2, 3, 4, 5, 6);
     }
 
     private History checkPromises(int replicaCount, Fault... faults) throws Exception {

@@ -12,7 +12,6 @@ import java.time.Duration;
 
 /** Records histories at a size that suits two cores. Cuts still have several chunks, and checkpoints are frequent. */
 public final class SmallCluster {
-    private static final Script SCRIPT = new Script(1, 6, 1000, 300);
     private static final int OPERATIONS_PER_SECOND = 10_000;
     private static final int CHECKPOINT_COMMAND_COUNT = 30_000;
 
@@ -27,16 +26,20 @@ public final class SmallCluster {
     /** With learners, it also runs ends of day, deletions of history, past cuts, backups and a restore. */
     static History recordHistory(Path directory, int replicaCount, int learnerCount, Fault... faults)
             throws IOException, InterruptedException {
-        LocalClusterSettings settings = LocalClusterSettings.DEFAULT
-                .withReplicaCount(replicaCount)
-                .withLearnerCount(learnerCount)
+        return recordHistory(directory, LocalClusterSettings.DEFAULT.withReplicaCount(replicaCount).withLearnerCount(learnerCount), faults);
+    }
+
+    static History recordHistory(Path directory, LocalClusterSettings topology, Fault... faults)
+            throws IOException, InterruptedException {
+        Script script = new Script(1, 6, 1000, 300, topology.shardCount() > 0);
+        LocalClusterSettings settings = topology
                 .withServerSetting("checkpoint_commands", Integer.toString(CHECKPOINT_COMMAND_COUNT))
                 .withServerSetting("history_cache_mb", "16")
                 .withJvmOptions("-Xms128m", "-Xmx768m", "-XX:TieredStopAtLevel=1");
         try (FaultyCluster cluster = new FaultyCluster(directory, settings);
-                Workload workload = new Workload(cluster.startReplicas(), SCRIPT)) {
+                Workload workload = new Workload(cluster.startReplicas(), script)) {
             workload.startLoad(OPERATIONS_PER_SECOND, Duration.ofMillis(400));
-            if (learnerCount > 0) {
+            if (topology.learnerCount() > 0) {
                 workload.startAdministration(cluster.getConfigFile(), directory, Duration.ofSeconds(5));
             }
             // Otherwise the first restarts would only replay the log, and load no checkpoint.

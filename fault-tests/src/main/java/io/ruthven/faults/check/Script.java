@@ -10,8 +10,10 @@ import java.util.stream.IntStream;
 /**
  * An endless sequence of operations, each a pure function of the seed and its ID, so a history stores only IDs.
  * Operation {@code id} belongs to gateway {@code id % gatewayCount}, and so does the original that it amends.
+ *
+ * @param isSharded replaces opening positions and corporate actions, which a sharded cluster refuses, by fills
  */
-public record Script(long seed, int gatewayCount, int accountCount, int instrumentCount) {
+public record Script(long seed, int gatewayCount, int accountCount, int instrumentCount, boolean isSharded) {
     public static final int PRICE_SCALE = 4;
     public static final int DELIVERED_INSTRUMENT_ID = 1;
 
@@ -69,7 +71,7 @@ public record Script(long seed, int gatewayCount, int accountCount, int instrume
 
     /** Returns the instruments that must have flat rows of a closed date before the first operation. */
     public int[] listRetirableInstrumentIds() {
-        return IntStream.range(0, instrumentCount / 10)
+        return IntStream.range(0, isSharded ? 0 : instrumentCount / 10)
                 .map(index -> FIRST_RETIRABLE_ID + index * RETIRABLE_STRIDE)
                 .toArray();
     }
@@ -93,7 +95,7 @@ public record Script(long seed, int gatewayCount, int accountCount, int instrume
         Fill fill = drawFill(random);
         int cycle = id / gatewayCount / CYCLE_LENGTH;
         return switch (id / gatewayCount % CYCLE_LENGTH) {
-            case OPENING -> selectOpening(cycle * gatewayCount + getGatewayIndex(id), fill);
+            case OPENING -> isSharded ? fill : selectOpening(cycle * gatewayCount + getGatewayIndex(id), fill);
             case INVALID_FILL ->
                 new Operation.InvalidFill(
                         new Fill(fill.accountId(), UNDEFINED_INSTRUMENT_ID, fill.quantity(), fill.price()));
@@ -111,8 +113,8 @@ public record Script(long seed, int gatewayCount, int accountCount, int instrume
                         drawOriginal(id, random, EARLY_CORRECTION, CORRECTION), drawAmendableFill(random));
             case CORPORATE_ACTION ->
                 switch (getGatewayIndex(id)) {
-                    case 0 -> selectCorporateAction(cycle, fill);
-                    case 1 -> selectRetirement(cycle, fill);
+                    case 0 -> isSharded ? fill : selectCorporateAction(cycle, fill);
+                    case 1 -> isSharded ? fill : selectRetirement(cycle, fill);
                     default -> fill;
                 };
             case CANCEL -> new Operation.Cancel(drawOriginal(id, random, AMENDED_FILL, CHAINED_CORRECTION));

@@ -41,7 +41,21 @@ public enum Fault {
      * Another replica restarts. As soon as it votes, which is before it has replayed its log, the target reaches
      * only a bare majority that includes it. The target then loses its disk.
      */
-    REPLAYING_VOTER;
+    REPLAYING_VOTER,
+    /** SIGKILL of one shard server and of the target, then a restart. This and the following faults need shard servers. */
+    KILL_SHARD,
+    /** SIGSTOP of the shard servers of one failure domain, then SIGCONT. Cuts must continue. */
+    PAUSE_DOMAIN,
+    /** The shard servers of one failure domain lose contact with the replicas. Clients still reach them. */
+    PARTITION_DOMAIN,
+    /** SIGKILL of one failure domain while the target is paused, then a restart without data directories. */
+    LOSE_DOMAIN,
+    /** SIGKILL of all shard servers, then a restart. Cuts wait for it. */
+    KILL_ALL_SHARDS;
+
+    public boolean needsShards() {
+        return compareTo(KILL_SHARD) >= 0;
+    }
 
     /** Returns whether an intact majority remains, so that an outage may last only as long as a failover. */
     public boolean keepsMajority() {
@@ -57,7 +71,7 @@ public enum Fault {
                     PARTIAL_PARTITION,
                     LEARNER_DISKS,
                     EMPTY_DISK,
-                    OLD_DISK -> true;
+OLD_DISK, KILL_SHARD, PAUSE_DOMAIN, PARTITION_DOMAIN, LOSE_DOMAIN, KILL_ALL_SHARDS -> true;
             case RESTART_IN_BARE_MAJORITY, KILL_ALL, KILL_OTHERS, STALE_MAJORITY, REPLAYING_VOTER -> false;
         };
     }

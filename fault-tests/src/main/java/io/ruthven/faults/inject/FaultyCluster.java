@@ -1,5 +1,6 @@
 package io.ruthven.faults.inject;
 
+import io.ruthven.client.config.ShardAddress;
 import io.ruthven.cli.bench.TemporaryDirectory;
 import io.ruthven.cli.local.LocalCluster;
 import io.ruthven.cli.local.LocalClusterSettings;
@@ -28,6 +29,11 @@ import java.util.stream.Stream;
 
 /** Local replica processes that reach each other through proxies. Replica K runs K position shards. */
 public final class FaultyCluster implements AutoCloseable {
+    /** The ports from a base port. The proxies use those above the cluster's own. */
+    private static final int PORT_COUNT = 300;
+
+    private static final int CLUSTER_PORT_COUNT = 100;
+
     private static final Duration VOTER_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration STATUS_INTERVAL = Duration.ofMillis(10);
 
@@ -39,11 +45,13 @@ public final class FaultyCluster implements AutoCloseable {
     private static final int THROTTLED_RUN_MS = 10;
 
     private final LocalCluster cluster;
-    private final ProxyNetwork network = new ProxyNetwork();
+    private final ProxyNetwork network;
     private final int replicaCount;
+    private int shardFaultCount;
 
     public FaultyCluster(Path directory, LocalClusterSettings settings) throws IOException {
         cluster = LocalCluster.create(directory, settings);
+        network = settings.basePort() == LocalClusterSettings.FREE_PORTS ? new ProxyNetwork() : new ProxyNetwork(settings.basePort() + CLUSTER_PORT_COUNT, settings.basePort() + PORT_COUNT);
         replicaCount = settings.replicaCount();
     }
 
@@ -77,7 +85,16 @@ public final class FaultyCluster implements AutoCloseable {
         requireAllRunning();
         LocalReplica target = replicas.get(0);
         List<LocalReplica> others = replicas.subList(1, replicaCount);
+        List<LocalReplica> domain = fault.needsShards() ? selectNextDomain() : List.of();
         switch (fault) {
+            case KILL_SHARD -> List.of(domain.get(0), target).forEach(LocalReplica::kill);
+            case PAUSE_DOMAIN -> domain.forEach(LocalReplica::pause);
+            case PARTITION_DOMAIN -> blockBothDirections(domain, listReplicas(false));
+            case LOSE_DOMAIN -> {
+                target.pause();
+                domain.forEach(FaultyCluster::eraseDisk);
+            }
+            case KILL_ALL_SHARDS -> listReplicas(true).forEach(LocalReplica::kill);
             case KILL -> target.kill();
             case TERMINATE -> target.stop();
             case PAUSE -> target.pause();
@@ -110,13 +127,16 @@ public final class FaultyCluster implements AutoCloseable {
             minorityProbe.accept(target.getId());
         }
         Thread.sleep(duration.toMillis());
-        if (fault.keepsMajority()) {
+        if (fault.keepsMajority() && fault != Fault.KILL_ALL_SHARDS) {
             progressCheck.run();
         }
         network.unblockAll();
         List<LocalReplica> stopped = switch (fault) {
-            case PAUSE, PARTITION, ONE_WAY_PARTITION, INBOUND_PARTITION, PARTIAL_PARTITION, SLOW_LINK, SLOW_PROCESS ->
+            case PAUSE, PARTITION, ONE_WAY_PARTITION, INBOUND_PARTITION, PARTIAL_PARTITION, SLOW_LINK, SLOW_PROCESS, PAUSE_DOMAIN, PARTITION_DOMAIN ->
                 List.of();
+            case KILL_SHARD -> List.of(domain.get(0), target);
+            case LOSE_DOMAIN -> domain;
+            case KILL_ALL_SHARDS -> listReplicas(true);
             case RESTART_IN_BARE_MAJORITY -> others.subList(0, replicaCount / 2);
             case KILL, TERMINATE, EMPTY_DISK, OLD_DISK, STALE_MAJORITY, REPLAYING_VOTER, LEARNER_DISKS ->
                 List.of(target);
@@ -127,6 +147,7 @@ public final class FaultyCluster implements AutoCloseable {
         stopped.parallelStream().forEach(LocalReplica::start);
         requireAllRunning();
         replicas.forEach(LocalReplica::resume);
+        domain.forEach(LocalReplica::resume);
         cluster.waitUntilActive();
     }
 
@@ -135,6 +156,24 @@ public final class FaultyCluster implements AutoCloseable {
         try (network) {
             cluster.close();
         }
+    }
+
+    /** Returns the shard servers, or else the voters and learners. */
+    private List<LocalReplica> listReplicas(boolean selectsShards) {
+        return cluster.getReplicaIds().stream()
+                .filter(id -> cluster.getShardIds().contains(id) == selectsShards)
+                .map(cluster::getReplica)
+                .toList();
+    }
+
+    /** Returns the shard servers of each failure domain in turn. */
+    private List<LocalReplica> selectNextDomain() {
+        List<ShardAddress> shards = cluster.getProperties().topology().shards();
+        String domain = shards.get(shardFaultCount++ % shards.size()).failureDomain();
+        return shards.stream()
+                .filter(shard -> shard.failureDomain().equals(domain))
+                .map(shard -> cluster.getReplica(shard.getId()))
+                .toList();
     }
 
     private void formStaleMajority(LocalReplica target, List<LocalReplica> others, Duration duration, IntConsumer probe)

@@ -31,6 +31,18 @@ final class ProxyNetwork implements AutoCloseable {
     private final Set<Direction> blockedDirections = ConcurrentHashMap.newKeySet();
     private final Set<Integer> slowSenderIds = ConcurrentHashMap.newKeySet();
     private final List<ServerSocket> listeners = new ArrayList<>();
+    private final int minPort;
+    private final int maxPort;
+
+    ProxyNetwork() {
+        this(MIN_PORT, MAX_PORT);
+    }
+
+    /** Listens on ports from {@code minPort} and below {@code maxPort}. */
+    ProxyNetwork(int minPort, int maxPort) {
+        this.minPort = minPort;
+        this.maxPort = maxPort;
+    }
 
     /** Returns the port at which replica {@code fromId} reaches replica {@code toId}, which listens on {@code port}. */
     int startProxy(int fromId, int toId, int port) throws IOException {
@@ -93,11 +105,11 @@ final class ProxyNetwork implements AutoCloseable {
         }
     }
 
-    private static ServerSocket bindFreePort() throws IOException {
+    private ServerSocket bindFreePort() throws IOException {
         for (int attemptCount = 1; ; attemptCount++) {
             try {
                 return new ServerSocket(
-                        ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT), 0, InetAddress.getLoopbackAddress());
+                        ThreadLocalRandom.current().nextInt(minPort, maxPort), 0, InetAddress.getLoopbackAddress());
             } catch (BindException e) {
                 if (attemptCount == MAX_BIND_ATTEMPTS) {
                     throw e;

@@ -40,12 +40,31 @@ record CutRequester(int replicaId, CutClient client, Recorder recorder) {
     }
 
     boolean refetchCut(long position) {
-        try (Cut cut = client.getCut(position).join()) {
-            recorder.refetches.add(new History.Refetch(replicaId, position, CutDecoder.computeDigest(copyBytes(cut))));
-            recorder.countEvent("refetch");
+        try {
+            recordRefetch(position);
             return true;
         } catch (CompletionException e) {
             return recorder.recordFailure("refetch", position, e);
+        }
+    }
+
+    /** A sharded cluster keeps no old cut. */
+    boolean refetchNewestCut() {
+        int cutCount = recorder.cuts.size();
+        long position = recorder.cuts.get(cutCount - 1).position();
+        try {
+            recordRefetch(position);
+            return true;
+        } catch (CompletionException e) {
+            recorder.recordShardedFailure("refetch", position, cutCount, e);
+            return false;
+        }
+    }
+
+    private void recordRefetch(long position) {
+        try (Cut cut = client.getCut(position).join()) {
+            recorder.refetches.add(new History.Refetch(replicaId, position, CutDecoder.computeDigest(copyBytes(cut))));
+            recorder.countEvent("refetch");
         }
     }
 

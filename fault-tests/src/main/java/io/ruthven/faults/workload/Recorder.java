@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The growing parts of a {@link History}, and counters of events for the report. Thread-safe. */
 final class Recorder {
+    private static final int MIN_KEPT_CUT_COUNT = 3;
+
     final OutcomeLog outcomes = new OutcomeLog();
     final Queue<History.Frontier> frontiers = new ConcurrentLinkedQueue<>();
     final Queue<History.Read> reads = new ConcurrentLinkedQueue<>();
@@ -99,6 +101,17 @@ final class Recorder {
                     requestName + " " + code + ": " + failure.getMessage(), position, deletedPosition.get()));
         }
         return !code.isRetryable();
+    }
+
+    /** Does {@link #recordFailure} for the newest of {@code cutCount} cuts, which shard servers may drop for three newer ones. */
+    void recordShardedFailure(String requestName, long position, int cutCount, CompletionException failure) {
+        // One more cut may be in progress.
+        if (cuts.size() + 1 - cutCount >= MIN_KEPT_CUT_COUNT
+                && RequestFailedException.fromCause(failure).getCode() == ErrorCode.CUT_EXPIRED) {
+            countEvent(requestName + "_overtaken");
+        } else {
+            var unused = recordFailure(requestName, position, failure);
+        }
     }
 
     /** Records the failure of a valid request, which only an unavailable cluster excuses. {@code failure} may be null. */

@@ -1,5 +1,6 @@
 package io.ruthven.faults.workload;
 
+import java.util.TreeMap;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.changes.ChangeSubscription;
@@ -105,7 +106,9 @@ public final class Workload implements AutoCloseable {
     public void startLoad(int operationsPerSecond, Duration cutInterval) {
         loadInitialState();
         activities.waitUntil("the initial cut", cutTaker::takeCut);
-        consumers.startLiveBook(consumerClient, script, cutInterval.multipliedBy(3));
+        if (!script.isSharded()) {
+            consumers.startLiveBook(consumerClient, script, cutInterval.multipliedBy(3));
+        }
         consumers.startChangeStream("voter stream", connectClient(ClientSettings.DEFAULT));
         if (!config.getLearners().isEmpty()) {
             consumers.startChangeStream("learner stream", consumerClient);
@@ -116,13 +119,6 @@ public final class Workload implements AutoCloseable {
                 Activities.POLL_INTERVAL,
                 () -> sender.sendOperations((long) ((System.nanoTime() - startNs) / 1e9 * operationsPerSecond)));
         activities.startActivity(cutInterval, cutTaker::takeCut);
-        for (CutRequester downloader : replicaDownloaders) {
-            startRandomActivity(
-                    cutInterval.multipliedBy(2),
-                    random -> downloader.refetchCut(recorder.cuts
-                            .get(random.nextInt(recorder.cuts.size()))
-                            .position()));
-        }
         IntStream.range(0, REPLAYING_GATEWAY_COUNT).forEach(index -> {
             var replayClient = new RecordingClient(
                     "replay " + index, gateways.get(index).getClient().getReplayClient(), recorder);
@@ -130,6 +126,34 @@ public final class Workload implements AutoCloseable {
                     Duration.ofSeconds(1),
                     random -> sender.replayOperations(replayClient, index, operationsPerSecond / 50, random));
         });
+        if (script.isSharded()) {
+            startShardedDownloads(cutInterval.multipliedBy(2));
+            startRandomActivity(Activities.READ_INTERVAL, httpGateway::postBatch);
+        } else {
+            startReaders(cutInterval.multipliedBy(2));
+        }
+    }
+
+    /** Downloads the newest cut through each replica, and from each copy. */
+    private void startShardedDownloads(Duration interval) {
+        Map<String, BooleanSupplier> downloads = new TreeMap<>();
+        replicaDownloaders.forEach(downloader ->
+                downloads.put("the newest cut through replica " + downloader.replicaId(), downloader::refetchNewestCut));
+        RuthvenClient client = connectClient(ClientSettings.DEFAULT);
+        config.getShards().forEach(shard -> downloads.put(
+                "the newest cut from shard server " + shard.getId(),
+                new CopyAuditor(shard.getId(), client, recorder)::refetchNewestCut));
+        downloads.forEach((description, step) -> startRepeatedStep(description, interval, step));
+    }
+
+    private void startReaders(Duration refetchInterval) {
+        for (CutRequester downloader : replicaDownloaders) {
+            startRandomActivity(
+                    refetchInterval,
+                    random -> downloader.refetchCut(recorder.cuts
+                            .get(random.nextInt(recorder.cuts.size()))
+                            .position()));
+        }
         startRandomActivity(Activities.READ_INTERVAL, random -> {
             gateways.get(random.nextInt(gateways.size())).startRead(script.drawAccountId(random));
             replicaClients.forEach(client -> client.startRead(script.drawAccountId(random)));
@@ -140,8 +164,11 @@ public final class Workload implements AutoCloseable {
         });
     }
 
-    /** Adds ends of day, deletions of history, backups and past cuts to the load. Their files go to {@code directory}. */
+    /** Adds ends of day, deletions of history, backups and past cuts to the load. Their files go to {@code directory}. A sharded cluster supports none of them. */
     public void startAdministration(Path configFile, Path directory, Duration interval) {
+        if (script.isSharded()) {
+            return;
+        }
         Administrator administrator = new Administrator(
                 configFile,
                 directory,
@@ -156,12 +183,7 @@ public final class Workload implements AutoCloseable {
                                                 recorder.cuts.get(0).position() - 1),
                         "a backup", administrator::takeBackup,
                         "a past cut", () -> readPastPosition(administrator, random))
-                .forEach((description, step) -> {
-                    activities.startActivity(interval, () -> {
-                        var unused = step.getAsBoolean();
-                    });
-                    activities.addFinalStep(description, step);
-                });
+.forEach((description, step) -> startRepeatedStep(description, interval, step));
         activities.addFinalStep("a restore", () -> {
             administrator.restoreLastBackup(
                     Objects.requireNonNull(consumerClient.getHistoryToken()), this::selectRange);
@@ -205,7 +227,7 @@ public final class Workload implements AutoCloseable {
         RecordingClient client = replicaClients.get(replicaId - 1);
         CompletableFuture<Outcome> operation = sender.sendProbe(client);
         Result cut = client.getClient()
-                .submit(new CreateCut(UUID.randomUUID().toString(), ""))
+                .submit(new CreateCut(UUID.randomUUID().toString(), "", cutTaker.client().getDefaultFormatVersion()))
                 .join();
         recorder.minorityRequests.add(new History.MinorityRequest(replicaId, "cut", cut.isSuccess()));
         recorder.minorityRequests.add(new History.MinorityRequest(
@@ -242,6 +264,13 @@ public final class Workload implements AutoCloseable {
         });
         activities.waitUntil("the last cut", cutTaker::takeCut);
         activities.runFinalSteps();
+        if (!script.isSharded()) {
+            refetchEarlierCuts();
+        }
+        return recorder.buildHistory(script, sender.getOperationCount());
+    }
+
+    private void refetchEarlierCuts() {
         replicaDownloaders.parallelStream().forEach(downloader -> {
             for (int step = FINAL_REFETCH_COUNT; step > 0; step--) {
                 long position = recorder.cuts
@@ -252,7 +281,6 @@ public final class Workload implements AutoCloseable {
                         () -> downloader.refetchCut(position));
             }
         });
-        return recorder.buildHistory(script, sender.getOperationCount());
     }
 
     @Override
@@ -277,7 +305,9 @@ public final class Workload implements AutoCloseable {
 
     private void loadInitialState() {
         submitAll(commands.createInitialState());
+if (!script.isSharded()) {
         closeDates(CommandFactory.PREVIOUS_DATE);
+}
         submitAll(Stream.concat(Stream.of(new SetRetention(RETENTION.toSeconds())), commands.createPreviousFills()));
     }
 
@@ -317,6 +347,14 @@ public final class Workload implements AutoCloseable {
     private ChangeSubscription selectRange(long lastPosition) {
         return ChangeSubscription.after(Math.max(recorder.cuts.get(0).position(), lastPosition - MAX_RANGE_LENGTH))
                 .until(lastPosition);
+    }
+
+    /** {@code step} may fail during the load, and must succeed after it. */
+    private void startRepeatedStep(String description, Duration interval, BooleanSupplier step) {
+        activities.startActivity(interval, () -> {
+            var unused = step.getAsBoolean();
+        });
+        activities.addFinalStep(description, step);
     }
 
     private void startRandomActivity(Duration interval, Consumer<SplittableRandom> step) {
