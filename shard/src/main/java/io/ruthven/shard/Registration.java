@@ -1,5 +1,7 @@
 package io.ruthven.shard;
 
+import java.util.function.BiConsumer;
+import io.ruthven.protocol.command.Reason;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ConfigException;
 import io.ruthven.protocol.command.RegisterShard;
@@ -11,7 +13,6 @@ import io.ruthven.storage.file.DataDirectory;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,21 +27,21 @@ final class Registration {
 
     private final RuthvenClient client;
     private final EventLoop loop;
-    private final RegisterShard command;
+    private final RegisterShard identity;
     private final DataDirectory directory;
-    private final Consumer<SliceMap> onRegistered;
+    private final BiConsumer<RegisterShard, SliceMap> onRegistered;
     private volatile @Nullable UUID clusterId;
 
-    /** Blocks while it reads {@code directory}. */
+    /** Blocks while it reads {@code directory}. It ignores the position in {@code identity}. */
     Registration(
-            RuthvenClient client, RegisterShard command, DataDirectory directory, Consumer<SliceMap> onRegistered) {
+            RuthvenClient client, RegisterShard identity, DataDirectory directory, BiConsumer<RegisterShard, SliceMap> onRegistered) {
         this.client = client;
         this.loop = client.getLoop();
-        this.command = command;
+        this.identity = identity;
         this.directory = directory;
         this.onRegistered = onRegistered;
-        ShardIdentity identity = ShardIdentity.readFile(directory, command.shardId());
-        clusterId = identity == null ? null : identity.clusterId();
+        ShardIdentity stored = ShardIdentity.readFile(directory, identity.shardId());
+        clusterId = stored == null ? null : stored.clusterId();
     }
 
     /** Returns the cluster of the data directory, or null while it has none. Thread-safe. */
@@ -54,7 +55,7 @@ final class Registration {
         var unused = client.getSliceMap()
                 .whenComplete((map, failure) -> loop.execute(() -> {
                     if (failure == null) {
-                        bindDirectory(map.value());
+                        bindDirectory(new RegisterShard(identity.shardId(), identity.failureDomain(), identity.incarnation(), map.position()), map.value());
                     } else {
                         retryMapRequest(RequestFailedException.fromCause(failure));
                     }
@@ -69,7 +70,7 @@ final class Registration {
         loop.schedule(RETRY_DELAY_NS, this::requestSliceMap);
     }
 
-    private void bindDirectory(SliceMap map) {
+    private void bindDirectory(RegisterShard command, SliceMap map) {
         UUID actualId = Objects.requireNonNull(client.getClusterId());
         if (clusterId != null && !clusterId.equals(actualId)) {
             throw new ConfigException("the data directory belongs to cluster " + clusterId
@@ -80,24 +81,27 @@ final class Registration {
                     + ": shard servers must be in the configuration before `bootstrap`, and cannot be added later");
         }
         if (clusterId != null) {
-            submitCommand(map);
+            submitCommand(command, map);
             return;
         }
         Executor fileWriter = client.getPlatform().startWorkerPool("identity-writer", 1);
         fileWriter.execute(() -> {
             new ShardIdentity(actualId, command.shardId()).writeFile(directory);
             clusterId = actualId;
-            loop.execute(() -> submitCommand(map));
+            loop.execute(() -> submitCommand(command, map));
         });
     }
 
-    private void submitCommand(SliceMap map) {
+    private void submitCommand(RegisterShard command, SliceMap map) {
         var unused = client.submit(command)
                 .thenAccept(result -> loop.execute(() -> {
                     if (result.isSuccess()) {
-                        onRegistered.accept(map);
+                        onRegistered.accept(command, map);
                     } else if (result.status() == Status.UNKNOWN) {
-                        loop.schedule(RETRY_DELAY_NS, () -> submitCommand(map));
+                        loop.schedule(RETRY_DELAY_NS, () -> submitCommand(command, map));
+                    } else if (result.reason() == Reason.STALE_INCARNATION) {
+                        // Another process has registered since the map was read, and it may be dead.
+                        loop.schedule(RETRY_DELAY_NS, this::requestSliceMap);
                     } else {
                         throw new IllegalStateException("the cluster refused the registration of shard server "
                                 + command.shardId() + ": " + result.reason().getLabel());

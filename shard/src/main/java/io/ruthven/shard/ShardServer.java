@@ -70,7 +70,7 @@ public final class ShardServer {
                 .failureDomain();
         UUID incarnation =
                 new UUID(platform.getRandom().nextLong(), platform.getRandom().nextLong());
-        identity = new RegisterShard(shardId, failureDomain, incarnation);
+        identity = new RegisterShard(shardId, failureDomain, incarnation, 0);
         loop = platform.startEventLoop("feed", 0);
         client = new RuthvenClient(platform, loop, config, ClientSettings.DEFAULT.withTimeout(REQUEST_TIMEOUT));
         registration = new Registration(client, identity, directory, this::startService);
@@ -90,13 +90,13 @@ public final class ShardServer {
         loop.execute(registration::requestSliceMap);
     }
 
-    private void startService(SliceMap map) {
+    private void startService(RegisterShard logged, SliceMap map) {
         LOG.info(
                 "Registered with {} of {} slices; {}",
                 map.listSlices(identity.shardId()).size(),
                 map.getSliceCount(),
                 settings);
-        service = new ShardService(client, settings, identity, map);
+        service = new ShardService(client, settings, logged, map);
     }
 
     @SuppressWarnings("UnusedVariable") // A shard server treats all purposes alike.

@@ -85,7 +85,7 @@ class CutReporterTest {
             sentSlices.add(slices);
             return CompletableFuture.completedFuture(decider.apply(slices));
         };
-        RegisterShard registration = new RegisterShard(4, "rack", new UUID(1, 1));
+        RegisterShard registration = new RegisterShard(4, "rack", new UUID(1, 1), 1);
         return new CutReporter(
                 new CutReporter.Context(loop, submitter, registration, diverged),
                 10,

@@ -52,8 +52,12 @@ final class ShardRules {
 
     Result registerShard(RegisterShard registration) {
         return applyIfSharded(shards -> {
-            if (registration.equals(shards.findRegistration(registration.shardId()))) {
+            RegisterShard current = shards.findRegistration(registration.shardId());
+            if (registration.equals(current)) {
                 return Result.ofDuplicate(getPosition());
+            }
+            if (current != null && registration.observedPosition() <= current.observedPosition()) {
+                return Result.ofRejected(Reason.STALE_INCARNATION);
             }
             shards.registerShard(registration);
             return Result.ofApplied(getPosition());

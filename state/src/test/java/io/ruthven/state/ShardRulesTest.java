@@ -45,9 +45,9 @@ class ShardRulesTest {
     @BeforeEach
     void startServers() {
         for (int shardId = 1; shardId <= 3; shardId++) {
-            state.requireApplied(new AssignCopy(shardId, SLICES), new RegisterShard(shardId, "rack", INCARNATION));
+            state.requireApplied(new AssignCopy(shardId, SLICES), new RegisterShard(shardId, "rack", INCARNATION, 1));
         }
-        state.requireApplied(new RegisterShard(4, "rack", INCARNATION));
+        state.requireApplied(new RegisterShard(4, "rack", INCARNATION, 1));
         takeCut();
     }
 
@@ -56,7 +56,7 @@ class ShardRulesTest {
         StateFixture unsharded = new StateFixture();
 
         unsharded.requireRejected(new StartSharding(2), Reason.CLUSTER_NOT_EMPTY);
-        unsharded.requireRejected(new RegisterShard(1, "rack", INCARNATION), Reason.NOT_SHARDED);
+        unsharded.requireRejected(new RegisterShard(1, "rack", INCARNATION, 1), Reason.NOT_SHARDED);
         assertThat(unsharded.machine.getSliceMap()).isEqualTo(SliceMap.UNSHARDED);
         assertThat(state.applyCommand(new StartSharding(SLICE_COUNT)).status()).isEqualTo(Status.DUPLICATE);
         assertThat(state.applyCommand(new StartSharding(2)).status()).isEqualTo(Status.CONFLICT);
@@ -111,7 +111,9 @@ class ShardRulesTest {
         reportSlices(1, pieces);
         assertThat(state.applyCommand(createReport(1, pieces.get(0)))).isEqualTo(Result.ofDuplicate(position));
         UUID restarted = new UUID(8, 8);
-        state.requireApplied(new RegisterShard(1, "rack", restarted));
+        state.requireApplied(new RegisterShard(1, "rack", restarted, 2));
+        state.requireRejected(new RegisterShard(1, "rack", INCARNATION, 1), Reason.STALE_INCARNATION);
+        state.requireRejected(new RegisterShard(1, "rack", new UUID(9, 9), 2), Reason.STALE_INCARNATION);
         state.requireRejected(createReport(1, pieces.get(0)), Reason.STALE_INCARNATION);
 
         // The reports of the earlier incarnation no longer count.
@@ -127,7 +129,7 @@ class ShardRulesTest {
         reportHeader();
         reportSlices(1, pieces);
 
-        assertThat(state.applyCommand(new RegisterShard(1, "rack", INCARNATION)).status())
+        assertThat(state.applyCommand(new RegisterShard(1, "rack", INCARNATION, 1)).status())
                 .isEqualTo(Status.DUPLICATE);
         reportSlices(2, pieces);
         assertThat(state.confirmedRoots).hasSize(1);

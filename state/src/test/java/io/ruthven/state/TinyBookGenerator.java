@@ -157,7 +157,7 @@ final class TinyBookGenerator {
                 new RestoreMarks(name, 1, false, new byte[1]),
                 new Genesis(new UUID(random.nextLong(), 0), 0, StateMachine.VERSION),
                 new StartSharding(2),
-                new RegisterShard(1, name, new UUID(0, position)),
+                new RegisterShard(1, name, new UUID(0, position), position),
                 new AssignCopy(1, List.of(0)),
                 new SliceReport(
                         position, 1, new UUID(0, 0), List.of(new SlicePiece(0, ZERO_HASH, new SliceSummary(0, 0, 0)))),

@@ -102,7 +102,8 @@ class ShardSafetyTest {
     void supersededProcessStops() {
         LocalReplica server = cluster.getReplica(SHARD_ID);
         try (RuthvenClient client = connectAs("replica-" + SHARD_ID)) {
-            assertThat(client.submit(new RegisterShard(SHARD_ID, "domain-1", new UUID(1, 1)))
+            long position = client.getSliceMap().join().position();
+            assertThat(client.submit(new RegisterShard(SHARD_ID, "domain-1", new UUID(1, 1), position))
                             .join()
                             .isSuccess())
                     .isTrue();
@@ -117,7 +118,7 @@ class ShardSafetyTest {
         fixture.runJson("credential", "issue", "gateway", "--role", "gateway", "--sources", "1");
         fixture.runJson("credential", "issue", "reader", "--role", "reader");
         SlicePiece piece = new SlicePiece(0, PieceHash.ofDigest(new byte[32]), new SliceSummary(0, 0, 0));
-        Command otherRegistration = new RegisterShard(SHARD_ID + 1, "domain-2", new UUID(1, 1));
+        Command otherRegistration = new RegisterShard(SHARD_ID + 1, "domain-2", new UUID(1, 1), 1);
         Command otherReport = new SliceReport(1, SHARD_ID + 1, new UUID(1, 1), List.of(piece));
         Watermark cut = new Watermark(SampleBook.createCut(fixture, directory.resolve("roles.cut")), 0);
         Request getPart = new Request.GetPiecePart(cut, CutRoot.FIRST_SLICE_PIECE + 1, 0);

@@ -73,7 +73,7 @@ class SliceVectorsTest {
         String hash = "df3f619804a92fdb4057192dc43dd748ea778adc52bc498ce80524c014b81119";
         String incarnation = "01000000000000000200000000000000";
         assertBytes(new StartSharding(256), "03468002");
-        assertBytes(new RegisterShard(4, "a", new UUID(1, 2)), "1447040161" + incarnation);
+        assertBytes(new RegisterShard(4, "a", new UUID(1, 2), 5), "1547040161" + incarnation + "05");
         assertBytes(new AssignCopy(4, List.of(0, 255)), "0548040200ff");
         assertBytes(
                 new SliceReport(9, 4, new UUID(1, 2), List.of(PIECE)),

@@ -96,7 +96,7 @@ class CutRebuilderTest {
         SliceSummary summary = new SliceSummary(500_000_000, RowDigest.sumBuckets(state.getBucketDigests(), 0, 1), 0);
         for (int id = 1; id <= 2; id++) {
             UUID incarnation = new UUID(0, id);
-            applyCommand(replica, new RegisterShard(id, "domain" + id, incarnation));
+            applyCommand(replica, new RegisterShard(id, "domain" + id, incarnation, 1));
             applyCommand(replica, new AssignCopy(id, List.of(0)));
             applyCommand(replica, new HeaderReport(position, id, pieces.headerHash(), pieces.referenceHash()));
             applyCommand(
