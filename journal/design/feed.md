@@ -51,6 +51,11 @@ That is quadratic, and should be replaced when actions are staged.
 Staleness is checked by the source, with one read index per 200 ms for all subscribers, and not by each subscriber as change streams do.
 A subscriber's own request would queue behind its pages, and 100 workers would make 400 read indexes a second.
 
+With that interval a paused follower delayed a cut by 754 ms in the simulator, because it feeds two of the three copies of some slices.
+A shorter timeout would drop a working source at each pause of its collector, even if no other source works. Instead heartbeats now come every
+50 ms, and after 100 ms of silence a subscriber probes another source, and moves only if that one is ahead and its own is still silent.
+The delay is 142 ms (`ShardScenarioTest`). The cost is 20 read indexes a second per source instead of 5. It was not timed on real processes.
+
 ## Speed
 
 40.6 million positions with UUID identities, 1.98 GB of history, one replica, four scan threads. The limit is the disk: four `dd`

@@ -22,8 +22,11 @@ import org.jspecify.annotations.Nullable;
 public final class FeedSubscription implements AutoCloseable {
     private static final long TICK_INTERVAL_NS = 50_000_000;
 
-    /** A source that is current sends a heartbeat every 200 ms. Counting ticks excuses a pause of this process. */
+    /** A source that is current sends a heartbeat every 50 ms. Counting ticks excuses a pause of this process. */
     private static final int MAX_SILENT_TICKS = 14;
+
+    /** After this many silent ticks, the subscription moves to another source that is ahead. */
+    private static final int SUSPICION_TICKS = 2;
 
     /** The first page also waits for the handshake and a read index. */
     private static final int MAX_SILENT_TICKS_AT_START = 40;
@@ -125,9 +128,28 @@ public final class FeedSubscription implements AutoCloseable {
             current.close("its feed is silent");
             return;
         }
-        if (probe == null && activeSourceId != 0 && (sourceId == client.getLeaderId() || client.isSlow(sourceId))) {
-            probeSource(ranking.selectSource(getNowNs()));
+        if (probe != null || activeSourceId == 0) {
+            return;
         }
+        if (prefersAnotherSource()) {
+            probeSource(ranking.selectSource(getNowNs()));
+        } else if (isSourceSuspected()) {
+            probeSource(ranking.selectOtherSource(sourceId, getNowNs()));
+        }
+    }
+
+    private boolean prefersAnotherSource() {
+        return (sourceId == client.getLeaderId() || client.isSlow(sourceId))
+                && ranking.selectSource(getNowNs()) != sourceId;
+    }
+
+    /** Another source would send an incomplete range again from its start. */
+    private boolean isSourceSuspected() {
+        return connection != null
+                && connection.getReceiveMark() == observedReceiveMark
+                && remainingTickCount <= MAX_SILENT_TICKS - SUSPICION_TICKS
+                && !isPaused
+                && !assembler.hasIncompleteRange();
     }
 
     /** A working feed is interrupted only for a source that has answered a subscription to no slices. */
@@ -144,9 +166,14 @@ public final class FeedSubscription implements AutoCloseable {
             closeProbe();
             if (response instanceof Failure failure) {
                 ranking.recordFailure(candidateId, failure, getNowNs());
-            } else {
+            } else if (prefersAnotherSource()) {
                 disconnect();
                 connectIfDue();
+            } else if (isSourceSuspected()
+                    && response instanceof Response.Answer answer
+                    && answer.watermark().position() > getWatermark().position()) {
+                disconnect();
+                connectToSource(candidateId);
             }
         });
     }
@@ -165,6 +192,11 @@ public final class FeedSubscription implements AutoCloseable {
         }
         int selectedId = ranking.selectSource(getNowNs());
         if (ranking.canDial(selectedId, getNowNs())) {
+            connectToSource(selectedId);
+        }
+    }
+
+    private void connectToSource(int selectedId) {
             RequestConnection opened = client.getBulkConnector().connect(loop, selectedId);
             connection = opened;
             sourceId = selectedId;
@@ -173,7 +205,6 @@ public final class FeedSubscription implements AutoCloseable {
             opened.send(
                     new SubscribeToFeed(getWatermark(), request.sliceCount(), request.slices()),
                     response -> onResponse(opened, response));
-        }
     }
 
     private void disconnect() {

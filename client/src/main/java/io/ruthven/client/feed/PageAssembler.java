@@ -30,6 +30,10 @@ final class PageAssembler {
         return watermark;
     }
 
+    boolean hasIncompleteRange() {
+        return pendingPosition != 0;
+    }
+
     void discardIncompleteRange() {
         pendingChangesBySlice.clear();
         pendingPosition = 0;

@@ -31,6 +31,11 @@ final class SourceRanking {
 
     /** Returns a follower, else a learner, else the leader, slow ones last. If all have failed recently, returns the first that did. */
     int selectSource(long nowNs) {
+        return selectOtherSource(0, nowNs);
+    }
+
+    /** Does the same, but returns {@code excludedId} only if there is no other source. */
+    int selectOtherSource(int excludedId, long nowNs) {
         int leaderId = client.getLeaderId();
         List<Integer> sourceIds = new ArrayList<>(listVoterIds());
         boolean canUseLeader = sourceIds.remove((Integer) leaderId);
@@ -42,7 +47,7 @@ final class SourceRanking {
             sourceIds.add(leaderId);
         }
         sourceIds.sort(Comparator.comparing(client::isSlow));
-        return Collections.max(sourceIds, Comparator.comparingLong(id -> measureFailureAgeNs(id, nowNs)));
+        return Collections.max(sourceIds, Comparator.comparingLong(id -> id == excludedId ? -1 : measureFailureAgeNs(id, nowNs)));
     }
 
     boolean canDial(int sourceId, long nowNs) {

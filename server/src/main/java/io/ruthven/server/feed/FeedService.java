@@ -24,7 +24,7 @@ public final class FeedService {
     /** Publishing wakes another thread, whatever the number of commands. A marker does not wait for this. */
     private static final long PUBLISH_INTERVAL_NS = 2_000_000;
 
-    private static final long HEARTBEAT_INTERVAL_NS = 200_000_000;
+    private static final long HEARTBEAT_INTERVAL_NS = 50_000_000;
     private static final int MAX_SUBSCRIBER_COUNT = 1024;
 
     private final Platform platform;
