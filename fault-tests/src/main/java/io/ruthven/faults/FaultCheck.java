@@ -1,12 +1,10 @@
 package io.ruthven.faults;
 
-import java.util.Map;
-import io.ruthven.client.config.ShardTopology;
-import java.util.stream.Stream;
 import io.ruthven.cli.bench.TemporaryDirectory;
 import io.ruthven.cli.framework.Durations;
 import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.client.config.ShardTopology;
 import io.ruthven.faults.check.History;
 import io.ruthven.faults.check.HistoryChecker;
 import io.ruthven.faults.check.Script;
@@ -26,9 +24,11 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -57,7 +57,11 @@ public final class FaultCheck implements Callable<Integer> {
     @Option(names = "--faults-per-cluster", description = "Start a new cluster after this many, to bound disk use.")
     private int faultsPerCluster = 10;
 
-    @Option(names = "--kinds", split = ",", description = "The faults to inject, in shuffled rounds. The default is all that apply of ${COMPLETION-CANDIDATES}.")
+    @Option(
+            names = "--kinds",
+            split = ",",
+            description =
+                    "The faults to inject, in shuffled rounds. The default is all that apply of ${COMPLETION-CANDIDATES}.")
     private @Nullable List<Fault> kinds;
 
     @Option(names = "--replicas", description = "3 or 5.")
@@ -66,7 +70,9 @@ public final class FaultCheck implements Callable<Integer> {
     @Option(names = "--learners", description = "The number of learners.")
     private int learnerCount = 2;
 
-    @Option(names = "--shards", description = "The number of shard servers. With any, there are no reads and no administration.")
+    @Option(
+            names = "--shards",
+            description = "The number of shard servers. With any, there are no reads and no administration.")
     private int shardCount = 0;
 
     @Option(names = "--slices", description = "With --shards, the number of slices.")
@@ -144,7 +150,8 @@ public final class FaultCheck implements Callable<Integer> {
             throws IOException, InterruptedException {
         BufferedReader minorityIds = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
         ClusterConfig config = ClusterConfig.load(remoteConfigFile);
-        try (Workload workload = new Workload(config, createScript(seed, !config.getShards().isEmpty()))) {
+        try (Workload workload =
+                new Workload(config, createScript(seed, !config.getShards().isEmpty()))) {
             workload.startLoad(rate, cutInterval);
             workload.startAdministration(remoteConfigFile, directory, administrationInterval);
             printEvent("load started with seed " + seed);
@@ -168,7 +175,16 @@ public final class FaultCheck implements Callable<Integer> {
         Random random = new Random(script.seed());
         try (FaultyCluster cluster = new FaultyCluster(
                         directory,
-new LocalClusterSettings(replicaCount, learnerCount, shardCount, sliceCount, basePort, false, Map.of(), Map.of(), List.of()));
+                        new LocalClusterSettings(
+                                replicaCount,
+                                learnerCount,
+                                shardCount,
+                                sliceCount,
+                                basePort,
+                                false,
+                                Map.of(),
+                                Map.of(),
+                                List.of()));
                 Workload workload = new Workload(cluster.startReplicas(), script)) {
             workload.startLoad(rate, cutInterval);
             workload.startAdministration(cluster.getConfigFile(), directory, administrationInterval);
@@ -205,7 +221,11 @@ new LocalClusterSettings(replicaCount, learnerCount, shardCount, sliceCount, bas
     }
 
     private List<Fault> listFaults() {
-        return kinds != null ? kinds : Stream.of(Fault.values()).filter(fault -> shardCount > 0 || !fault.needsShards()).toList();
+        return kinds != null
+                ? kinds
+                : Stream.of(Fault.values())
+                        .filter(fault -> shardCount > 0 || !fault.needsShards())
+                        .toList();
     }
 
     private static Script createScript(long scriptSeed, boolean isSharded) {

@@ -1,8 +1,8 @@
 package io.ruthven.faults;
 
-import io.ruthven.cli.local.LocalClusterSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.faults.check.History;
 import io.ruthven.faults.check.HistoryChecker;
 import io.ruthven.faults.check.Outcome;
@@ -71,7 +71,10 @@ class PromisesTest {
     @Test
     void shardServerFailuresChangeNoCut() throws Exception {
         History history = SmallCluster.recordHistory(
-                directory, LocalClusterSettings.DEFAULT.withShardCount(3).withSliceCount(8), Fault.LOSE_DOMAIN, Fault.KILL_ALL_SHARDS);
+                directory,
+                LocalClusterSettings.DEFAULT.withShardCount(3).withSliceCount(8),
+                Fault.LOSE_DOMAIN,
+                Fault.KILL_ALL_SHARDS);
         Violations violations = HistoryChecker.checkHistory(history);
 
         assertThat(violations.getKinds()).as("%s", violations).isEmpty();

@@ -26,14 +26,17 @@ public final class SmallCluster {
     /** With learners, it also runs ends of day, deletions of history, past cuts, backups and a restore. */
     static History recordHistory(Path directory, int replicaCount, int learnerCount, Fault... faults)
             throws IOException, InterruptedException {
-        return recordHistory(directory, LocalClusterSettings.DEFAULT.withReplicaCount(replicaCount).withLearnerCount(learnerCount), faults);
+        return recordHistory(
+                directory,
+                LocalClusterSettings.DEFAULT.withReplicaCount(replicaCount).withLearnerCount(learnerCount),
+                faults);
     }
 
     static History recordHistory(Path directory, LocalClusterSettings topology, Fault... faults)
             throws IOException, InterruptedException {
         Script script = new Script(1, 6, 1000, 300, topology.shardCount() > 0);
-        LocalClusterSettings settings = topology
-                .withServerSetting("checkpoint_commands", Integer.toString(CHECKPOINT_COMMAND_COUNT))
+        LocalClusterSettings settings = topology.withServerSetting(
+                        "checkpoint_commands", Integer.toString(CHECKPOINT_COMMAND_COUNT))
                 .withServerSetting("history_cache_mb", "16")
                 .withJvmOptions("-Xms128m", "-Xmx768m", "-XX:TieredStopAtLevel=1");
         try (FaultyCluster cluster = new FaultyCluster(directory, settings);

@@ -161,7 +161,8 @@ class ShardedVoterTest {
 
     private void reportSlice(int shardId, long position) {
         RuthvenClient shard = cluster.openClient(Principal.ofShard(shardId));
-        assertThat(shard.submit(new RegisterShard(shardId, "rack", INCARNATION, 1)).join())
+        assertThat(shard.submit(new RegisterShard(shardId, "rack", INCARNATION, 1))
+                        .join())
                 .matches(Result::isSuccess);
         assertThat(shard.submit(new SliceReport(position, shardId, INCARNATION, List.of(EMPTY_PIECE)))
                         .join()

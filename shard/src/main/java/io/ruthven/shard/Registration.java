@@ -1,9 +1,8 @@
 package io.ruthven.shard;
 
-import java.util.function.BiConsumer;
-import io.ruthven.protocol.command.Reason;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ConfigException;
+import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.RegisterShard;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.slice.SliceMap;
@@ -13,6 +12,7 @@ import io.ruthven.storage.file.DataDirectory;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +34,10 @@ final class Registration {
 
     /** Blocks while it reads {@code directory}. It ignores the position in {@code identity}. */
     Registration(
-            RuthvenClient client, RegisterShard identity, DataDirectory directory, BiConsumer<RegisterShard, SliceMap> onRegistered) {
+            RuthvenClient client,
+            RegisterShard identity,
+            DataDirectory directory,
+            BiConsumer<RegisterShard, SliceMap> onRegistered) {
         this.client = client;
         this.loop = client.getLoop();
         this.identity = identity;
@@ -55,7 +58,13 @@ final class Registration {
         var unused = client.getSliceMap()
                 .whenComplete((map, failure) -> loop.execute(() -> {
                     if (failure == null) {
-                        bindDirectory(new RegisterShard(identity.shardId(), identity.failureDomain(), identity.incarnation(), map.position()), map.value());
+                        bindDirectory(
+                                new RegisterShard(
+                                        identity.shardId(),
+                                        identity.failureDomain(),
+                                        identity.incarnation(),
+                                        map.position()),
+                                map.value());
                     } else {
                         retryMapRequest(RequestFailedException.fromCause(failure));
                     }

@@ -8,13 +8,16 @@ import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.simulator.cluster.FeedInterceptor.Alteration;
 import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedShardServer;
+import io.ruthven.simulator.platform.FrameInterceptor;
 import io.ruthven.simulator.trace.ShardCounter;
 import io.ruthven.simulator.workload.ShardOperator;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardScenarioTest {
     private final Scenario scenario = new Scenario(3, SimulatedShardServer.createTopology(3, 3, 4));
@@ -50,6 +53,44 @@ class ShardScenarioTest {
 
         assertThat(catchThrowable(() -> cluster.awaitResult(scenario.client.createCut("cut"))))
                 .hasMessageContaining("wrong accounts");
+    }
+
+    @Test
+    void registrationOfAKilledProcessDoesNotStopItsSuccessor() {
+        operator.awaitServingShards();
+        SimulatedShardServer server = cluster.getShards().get(0);
+        List<Runnable> delayedSubmissions = new ArrayList<>();
+        scenario.interceptSubmissions((frame, socket) -> delayedSubmissions.add(() -> socket.accept(frame.bytes())));
+        server.restart();
+        cluster.runUntil("a registration", () -> !delayedSubmissions.isEmpty());
+        server.losePower();
+        cluster.getNetwork().setInterceptor(FrameInterceptor.NONE);
+        server.start();
+        operator.awaitServingShards();
+        long position = cluster.getModel().getPosition();
+
+        delayedSubmissions.forEach(Runnable::run);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.getModel().getPosition()).isGreaterThan(position);
+        cluster.getShards().get(1).kill();
+        assertThat(cluster.awaitResult(scenario.client.createCut("cut"))).isPresent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void pausedSourceOfTheFeedDelaysACutOnlyBriefly(int followerIndex) {
+        operator.awaitServingShards();
+        cluster.runFor(Duration.ofSeconds(1));
+        assertThat(cluster.awaitResult(scenario.client.createCut("first"))).isPresent();
+        scenario.followers.get(followerIndex).getProcess().setPaused(true);
+        long startNs = cluster.getScheduler().getNowNs();
+
+        scenario.commitFills(1);
+        assertThat(cluster.awaitResult(scenario.client.createCut("second"))).isPresent();
+
+        assertThat(Duration.ofNanos(cluster.getScheduler().getNowNs() - startNs))
+                .isLessThan(Duration.ofMillis(300));
     }
 
     private void renameAccount() {

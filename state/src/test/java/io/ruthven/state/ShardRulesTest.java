@@ -129,7 +129,8 @@ class ShardRulesTest {
         reportHeader();
         reportSlices(1, pieces);
 
-        assertThat(state.applyCommand(new RegisterShard(1, "rack", INCARNATION, 1)).status())
+        assertThat(state.applyCommand(new RegisterShard(1, "rack", INCARNATION, 1))
+                        .status())
                 .isEqualTo(Status.DUPLICATE);
         reportSlices(2, pieces);
         assertThat(state.confirmedRoots).hasSize(1);

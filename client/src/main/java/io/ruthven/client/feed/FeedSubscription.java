@@ -197,14 +197,14 @@ public final class FeedSubscription implements AutoCloseable {
     }
 
     private void connectToSource(int selectedId) {
-            RequestConnection opened = client.getBulkConnector().connect(loop, selectedId);
-            connection = opened;
-            sourceId = selectedId;
-            observedReceiveMark = opened.getReceiveMark();
-            remainingTickCount = MAX_SILENT_TICKS_AT_START;
-            opened.send(
-                    new SubscribeToFeed(getWatermark(), request.sliceCount(), request.slices()),
-                    response -> onResponse(opened, response));
+        RequestConnection opened = client.getBulkConnector().connect(loop, selectedId);
+        connection = opened;
+        sourceId = selectedId;
+        observedReceiveMark = opened.getReceiveMark();
+        remainingTickCount = MAX_SILENT_TICKS_AT_START;
+        opened.send(
+                new SubscribeToFeed(getWatermark(), request.sliceCount(), request.slices()),
+                response -> onResponse(opened, response));
     }
 
     private void disconnect() {

@@ -47,7 +47,8 @@ final class SourceRanking {
             sourceIds.add(leaderId);
         }
         sourceIds.sort(Comparator.comparing(client::isSlow));
-        return Collections.max(sourceIds, Comparator.comparingLong(id -> id == excludedId ? -1 : measureFailureAgeNs(id, nowNs)));
+        return Collections.max(
+                sourceIds, Comparator.comparingLong(id -> id == excludedId ? -1 : measureFailureAgeNs(id, nowNs)));
     }
 
     boolean canDial(int sourceId, long nowNs) {

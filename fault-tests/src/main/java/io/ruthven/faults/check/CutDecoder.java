@@ -1,6 +1,5 @@
 package io.ruthven.faults.check;
 
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.math.BigDecimal;
@@ -12,6 +11,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** A second reader of docs/cut-format.md and docs/cut-format-2.md. It takes the scales from the {@link Script}, not from the file. */
@@ -47,7 +47,8 @@ public final class CutDecoder {
             readPieces(file, partCountOrSlices);
         }
         requireValid(!file.hasRemaining(), "length");
-        requireValid(chunks.stream().mapToLong(chunk -> getRowCount(chunk.bytes)).sum() == prefix.getLong(), "row count");
+        requireValid(
+                chunks.stream().mapToLong(chunk -> getRowCount(chunk.bytes)).sum() == prefix.getLong(), "row count");
     }
 
     public static String computeDigest(byte[] bytes) {
@@ -58,7 +59,10 @@ public final class CutDecoder {
     public static String computeDigest(byte[] bytes, Map<Integer, List<byte[]>> partsBySlice) {
         List<ByteBuffer> pieces = new CutDecoder(bytes).slicePieces;
         MessageDigest digest = createSha256();
-        digest.update(bytes, 0, bytes.length - pieces.stream().mapToInt(ByteBuffer::remaining).sum());
+        digest.update(
+                bytes,
+                0,
+                bytes.length - pieces.stream().mapToInt(ByteBuffer::remaining).sum());
         for (int slice = 0; slice < pieces.size(); slice++) {
             List<byte[]> parts = partsBySlice.get(slice);
             if (parts == null) {
@@ -100,7 +104,8 @@ public final class CutDecoder {
         int rootOffset = file.position() - 2 * Long.BYTES;
         int sliceCount = takeBytes(file, Integer.BYTES).getInt();
         requireValid(sliceRange == (sliceCount - 1) << Short.SIZE, "slices of a whole cut");
-        List<ByteBuffer> hashes = new ArrayList<>(List.of(takeBytes(file, DIGEST_BYTES), takeBytes(file, DIGEST_BYTES)));
+        List<ByteBuffer> hashes =
+                new ArrayList<>(List.of(takeBytes(file, DIGEST_BYTES), takeBytes(file, DIGEST_BYTES)));
         for (int slice = 0; slice < sliceCount; slice++) {
             requireValid(takeBytes(file, 1).get() == (byte) slice, "slice in the root");
             hashes.add(takeBytes(file, DIGEST_BYTES));
@@ -110,8 +115,11 @@ public final class CutDecoder {
         requireValid(hashBytes(root).equals(takeBytes(file, DIGEST_BYTES)), "root checksum");
         for (int index = 0; index < hashes.size(); index++) {
             int offset = file.position();
-            ByteBuffer partTable = takeBytes(file, takeBytes(file, Integer.BYTES).getInt() * (Integer.BYTES + DIGEST_BYTES));
-            requireValid(hashBytes(file.slice(offset, file.position() - offset)).equals(hashes.get(index)), "hash of piece " + index);
+            ByteBuffer partTable =
+                    takeBytes(file, takeBytes(file, Integer.BYTES).getInt() * (Integer.BYTES + DIGEST_BYTES));
+            requireValid(
+                    hashBytes(file.slice(offset, file.position() - offset)).equals(hashes.get(index)),
+                    "hash of piece " + index);
             List<ByteBuffer> parts = takeParts(file, partTable);
             if (index >= FIRST_SLICE_PIECE) {
                 parts.forEach(part -> addChunk(slicePieces.size(), part));
@@ -130,7 +138,8 @@ public final class CutDecoder {
         List<ByteBuffer> parts = new ArrayList<>();
         while (partTable.hasRemaining()) {
             ByteBuffer part = takeBytes(file, partTable.getInt());
-            requireValid(hashBytes(part).equals(takeBytes(partTable, DIGEST_BYTES)), "checksum of part " + parts.size());
+            requireValid(
+                    hashBytes(part).equals(takeBytes(partTable, DIGEST_BYTES)), "checksum of part " + parts.size());
             parts.add(part);
         }
         return parts;

@@ -201,7 +201,8 @@ public final class HistoryChecker {
                     return (long) row.accountId() << Integer.SIZE | row.instrumentId();
                 })
                 .toArray();
-        Comparator<Long> fileOrder = Comparator.<Long>comparingInt(key -> decoder.getSlice((int) (key >>> Integer.SIZE)))
+        Comparator<Long> fileOrder = Comparator.<Long>comparingInt(
+                        key -> decoder.getSlice((int) (key >>> Integer.SIZE)))
                 .thenComparing(Comparator.naturalOrder());
         if (IntStream.range(1, keys.length).anyMatch(index -> fileOrder.compare(keys[index - 1], keys[index]) >= 0)) {
             violations.addViolation(Kind.MALFORMED_CUT, cutName + " has repeated or unsorted rows");

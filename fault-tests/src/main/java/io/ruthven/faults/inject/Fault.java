@@ -71,7 +71,12 @@ public enum Fault {
                     PARTIAL_PARTITION,
                     LEARNER_DISKS,
                     EMPTY_DISK,
-OLD_DISK, KILL_SHARD, PAUSE_DOMAIN, PARTITION_DOMAIN, LOSE_DOMAIN, KILL_ALL_SHARDS -> true;
+                    OLD_DISK,
+                    KILL_SHARD,
+                    PAUSE_DOMAIN,
+                    PARTITION_DOMAIN,
+                    LOSE_DOMAIN,
+                    KILL_ALL_SHARDS -> true;
             case RESTART_IN_BARE_MAJORITY, KILL_ALL, KILL_OTHERS, STALE_MAJORITY, REPLAYING_VOTER -> false;
         };
     }

@@ -1,6 +1,5 @@
 package io.ruthven.faults.inject;
 
-import io.ruthven.client.config.ShardAddress;
 import io.ruthven.cli.bench.TemporaryDirectory;
 import io.ruthven.cli.local.LocalCluster;
 import io.ruthven.cli.local.LocalClusterSettings;
@@ -11,6 +10,7 @@ import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.config.ClusterProperties;
 import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.client.config.ReplicaAddress;
+import io.ruthven.client.config.ShardAddress;
 import io.ruthven.protocol.wire.ReplicaStatus.Role;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -51,7 +51,9 @@ public final class FaultyCluster implements AutoCloseable {
 
     public FaultyCluster(Path directory, LocalClusterSettings settings) throws IOException {
         cluster = LocalCluster.create(directory, settings);
-        network = settings.basePort() == LocalClusterSettings.FREE_PORTS ? new ProxyNetwork() : new ProxyNetwork(settings.basePort() + CLUSTER_PORT_COUNT, settings.basePort() + PORT_COUNT);
+        network = settings.basePort() == LocalClusterSettings.FREE_PORTS
+                ? new ProxyNetwork()
+                : new ProxyNetwork(settings.basePort() + CLUSTER_PORT_COUNT, settings.basePort() + PORT_COUNT);
         replicaCount = settings.replicaCount();
     }
 
@@ -132,8 +134,15 @@ public final class FaultyCluster implements AutoCloseable {
         }
         network.unblockAll();
         List<LocalReplica> stopped = switch (fault) {
-            case PAUSE, PARTITION, ONE_WAY_PARTITION, INBOUND_PARTITION, PARTIAL_PARTITION, SLOW_LINK, SLOW_PROCESS, PAUSE_DOMAIN, PARTITION_DOMAIN ->
-                List.of();
+            case PAUSE,
+                    PARTITION,
+                    ONE_WAY_PARTITION,
+                    INBOUND_PARTITION,
+                    PARTIAL_PARTITION,
+                    SLOW_LINK,
+                    SLOW_PROCESS,
+                    PAUSE_DOMAIN,
+                    PARTITION_DOMAIN -> List.of();
             case KILL_SHARD -> List.of(domain.get(0), target);
             case LOSE_DOMAIN -> domain;
             case KILL_ALL_SHARDS -> listReplicas(true);

@@ -1,24 +1,24 @@
 package io.ruthven.faults.workload;
 
-import io.ruthven.protocol.ByteReader;
-import java.util.concurrent.CompletableFuture;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.faults.check.CutDecoder;
-import io.ruthven.protocol.cut.CutRoot;
-import java.time.Duration;
-import java.util.HashMap;
 import io.ruthven.faults.check.History;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.cut.PieceLayout;
 import io.ruthven.protocol.wire.Request;
-import io.ruthven.client.transport.RequestConnection;
-import io.ruthven.protocol.wire.Response;
-import io.ruthven.client.RuthvenClient;
-import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.protocol.wire.Request.GetPieceLayout;
 import io.ruthven.protocol.wire.Request.GetPiecePart;
+import io.ruthven.protocol.wire.Response;
+import io.ruthven.protocol.wire.Watermark;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
 
 /** Downloads every copy that one shard server holds. A cut client would hide a wrong copy, by asking another server. */
 record CopyAuditor(int shardId, RuthvenClient client, Recorder recorder) {
@@ -36,8 +36,8 @@ record CopyAuditor(int shardId, RuthvenClient client, Recorder recorder) {
             for (int slice : client.getSliceMap().join().value().listSlices(shardId)) {
                 partsBySlice.put(slice, downloadParts(connection, cut.position(), slice));
             }
-            recorder.refetches.add(new History.Refetch(
-                    shardId, cut.position(), CutDecoder.computeDigest(cut.bytes(), partsBySlice)));
+            recorder.refetches.add(
+                    new History.Refetch(shardId, cut.position(), CutDecoder.computeDigest(cut.bytes(), partsBySlice)));
             recorder.countEvent("copy_refetch");
             return true;
         } catch (CompletionException e) {

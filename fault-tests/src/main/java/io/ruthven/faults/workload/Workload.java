@@ -1,6 +1,5 @@
 package io.ruthven.faults.workload;
 
-import java.util.TreeMap;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.changes.ChangeSubscription;
@@ -27,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -137,12 +137,13 @@ public final class Workload implements AutoCloseable {
     /** Downloads the newest cut through each replica, and from each copy. */
     private void startShardedDownloads(Duration interval) {
         Map<String, BooleanSupplier> downloads = new TreeMap<>();
-        replicaDownloaders.forEach(downloader ->
-                downloads.put("the newest cut through replica " + downloader.replicaId(), downloader::refetchNewestCut));
+        replicaDownloaders.forEach(downloader -> downloads.put(
+                "the newest cut through replica " + downloader.replicaId(), downloader::refetchNewestCut));
         RuthvenClient client = connectClient(ClientSettings.DEFAULT);
-        config.getShards().forEach(shard -> downloads.put(
-                "the newest cut from shard server " + shard.getId(),
-                new CopyAuditor(shard.getId(), client, recorder)::refetchNewestCut));
+        config.getShards()
+                .forEach(shard -> downloads.put(
+                        "the newest cut from shard server " + shard.getId(),
+                        new CopyAuditor(shard.getId(), client, recorder)::refetchNewestCut));
         downloads.forEach((description, step) -> startRepeatedStep(description, interval, step));
     }
 
@@ -183,7 +184,7 @@ public final class Workload implements AutoCloseable {
                                                 recorder.cuts.get(0).position() - 1),
                         "a backup", administrator::takeBackup,
                         "a past cut", () -> readPastPosition(administrator, random))
-.forEach((description, step) -> startRepeatedStep(description, interval, step));
+                .forEach((description, step) -> startRepeatedStep(description, interval, step));
         activities.addFinalStep("a restore", () -> {
             administrator.restoreLastBackup(
                     Objects.requireNonNull(consumerClient.getHistoryToken()), this::selectRange);
@@ -227,7 +228,8 @@ public final class Workload implements AutoCloseable {
         RecordingClient client = replicaClients.get(replicaId - 1);
         CompletableFuture<Outcome> operation = sender.sendProbe(client);
         Result cut = client.getClient()
-                .submit(new CreateCut(UUID.randomUUID().toString(), "", cutTaker.client().getDefaultFormatVersion()))
+                .submit(new CreateCut(
+                        UUID.randomUUID().toString(), "", cutTaker.client().getDefaultFormatVersion()))
                 .join();
         recorder.minorityRequests.add(new History.MinorityRequest(replicaId, "cut", cut.isSuccess()));
         recorder.minorityRequests.add(new History.MinorityRequest(
@@ -305,9 +307,9 @@ public final class Workload implements AutoCloseable {
 
     private void loadInitialState() {
         submitAll(commands.createInitialState());
-if (!script.isSharded()) {
-        closeDates(CommandFactory.PREVIOUS_DATE);
-}
+        if (!script.isSharded()) {
+            closeDates(CommandFactory.PREVIOUS_DATE);
+        }
         submitAll(Stream.concat(Stream.of(new SetRetention(RETENTION.toSeconds())), commands.createPreviousFills()));
     }
 

@@ -10,7 +10,8 @@ import java.util.UUID;
  * @param observedPosition a position that this process has read. It must exceed that of the current registration, so
  *     that the delayed command of a dead process cannot replace its successor's
  */
-public record RegisterShard(int shardId, String failureDomain, UUID incarnation, long observedPosition) implements Command {
+public record RegisterShard(int shardId, String failureDomain, UUID incarnation, long observedPosition)
+        implements Command {
 
     public RegisterShard {
         Fields.checkShardId(shardId);
@@ -24,10 +25,14 @@ public record RegisterShard(int shardId, String failureDomain, UUID incarnation,
 
     @Override
     public void encodeBody(ByteWriter writer) {
-        writer.writeByte(shardId).writeString(failureDomain).writeUuid(incarnation).writeVarLong(observedPosition);
+        writer.writeByte(shardId)
+                .writeString(failureDomain)
+                .writeUuid(incarnation)
+                .writeVarLong(observedPosition);
     }
 
     static RegisterShard decodeBody(ByteReader reader) {
-        return new RegisterShard(reader.readUnsignedByte(), reader.readString(), reader.readUuid(), reader.readVarLong());
+        return new RegisterShard(
+                reader.readUnsignedByte(), reader.readString(), reader.readUuid(), reader.readVarLong());
     }
 }
