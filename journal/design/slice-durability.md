@@ -108,13 +108,13 @@ Faults, restarts and map changes are unbounded in each. No search of the final r
 | 3 | 1 | 2 | Yes | 476,337 | Standard |
 | 4 | 1 | 1 | | 16,294 | Standard |
 | 4 | 3 | 1 | | 15,835 | Standard |
-| 3 | 1 | 3 | | 2,694,591 | `--large` |
-| 4 | 1 | 2 | | 1,360,061 | `--large` |
-| 4 | 3 | 2 | | 1,302,385 | `--large` |
-| 5 | 3 | 1 | | 118,446 | `--large` |
-| 4 | 1 | 1 | Yes | 47,228 | `--large` |
+| 3 | 1 | 3 | | 2,695,609 | `--large` |
+| 4 | 1 | 2 | | 1,360,335 | `--large` |
+| 4 | 3 | 2 | | 1,302,640 | `--large` |
+| 5 | 3 | 1 | | 118,448 | `--large` |
+| 4 | 1 | 1 | Yes | 47,232 | `--large` |
 
-`--large` stores hashes of states, and so can miss some. To read a shortest counterexample, compile the verifier with `-DBFS` and replay it with `spin -t`.
+The counts are those of exhaustive runs. `--large` stores hashes, and reaches up to 0.04% fewer states. To read a shortest counterexample, compile the verifier with `-DBFS` and replay it with `spin -t`.
 
 ## Not modelled
 
