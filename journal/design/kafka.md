@@ -58,3 +58,26 @@ A cut notice has no checksum: it marks the cut's place in each partition, and th
 - A revoked partition commits nothing. Its next owner repeats at most 0.5 s of duplicates.
 - Kafka's 20 MB of jars are in `lib/kafka`, on the class path of this command only, because each start opens every jar of the class path.
 - The broker of the tests is a test dependency of a module of its own, since it brings Scala, Log4j and Jackson 2.
+
+## Speed
+
+`docs/kafka.md` has the rates: at least 350,000 fills/s in and 508,000 out, for one process on 4 or 8 cores.
+
+| Consumer on 4 cores | Fills per process | CPU time per process |
+| --- | --- | --- |
+| Alone | 4 million | 27.6 to 30.1 s |
+| One of four | About 1.1 million, with repeats | 13.3 to 17.7 s |
+
+These two points give about 4.5 µs per fill, and about 10 s per process for start-up and compilation. By that estimate 4 cores allow 890,000 fills/s once warm.
+The fixed cost is probably also why four processes were only 1.5 times as fast as one in a run of 7 s, with the rebalances as they joined, which repeated 6 to 15% of the records.
+A longer run, which would show the scaling of warm processes, has not been made. The publisher takes 4.7 to 5.0 µs per fill on 4 cores, start-up included.
+
+A profile of the consumer on a busy machine was flat: 66% in parsing (27% Jackson's tree, 14% field lookups, 7% `LocalDate.parse`), 7% in Kafka's poll and 7% in submission.
+The publisher spent 56% encoding and 17% in `KafkaProducer.send`. Parsing therefore runs on the common pool, and encoding on the history client's threads.
+The lookups no longer build a stream per column, and the last date is reused; neither was timed by itself. A parser of its own for flat objects might halve the consumer's time, but would be a second
+definition of a fill's JSON, and the goal is met without it.
+
+## Outages
+
+Checked once by hand with `--timeout 4s`: the broker was paused for 14 s, and then all replicas were stopped for about 15 s, during 800,000 fills. Both commands resumed by themselves,
+and the output topic had each fill ID once.
