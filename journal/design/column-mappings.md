@@ -16,6 +16,18 @@ strike, and any statement with a column of two words. The set of harmful values 
 The mapping is CSV with one rule per row, not JSON or properties. The existing reader then gives it line numbers in errors and every spreadsheet
 dialect, headers need no escaping, and the module gains no dependency. Options are the same rules, so there is one representation.
 
+## Cost
+
+User CPU time to check 3 million rows on three cores of a busy machine, three alternating runs, in seconds. The last row is invalid, so nothing is sent.
+
+| Columns | 0.3.0 | With mappings |
+| --- | --- | --- |
+| With `side` and `currency` | 7.5, 8.3, 7.3 | 9.0, 8.3, 8.2 |
+| Also `execution_time` | 13.9, 14.9, 13.9 | 16.8, 18.7, 15.0 |
+
+A side now allocates a string per row, because the cache of words is gone. The second row was measured while every time was tried against three patterns; one with a
+colon now meets only one, which has not been timed.
+
 ## Decisions
 
 - **Guesses remain only in the draft**, which a person reads. It must not restrict amounts and IDs, or the second file would be refused; it

@@ -26,17 +26,20 @@ public record Timestamp(LocalDateTime localTime, @Nullable ZoneOffset offset) {
     /** Seconds or milliseconds of the years 2001 to 2065. */
     private static final Pattern UNIX_TIME = Pattern.compile("[12]\\d{9}(\\d{3})?");
 
+    private static final int UNIX_SECONDS_DIGIT_COUNT = 10;
     private static final int HOURS_PER_HALF_DAY = 12;
 
     /** Returns nothing if {@code text} has no time of day. Throws {@link IllegalArgumentException} if a part is invalid. */
     static Optional<Timestamp> parseText(String text, Function<String, LocalDate> dateParser) {
-        Matcher unixTime = UNIX_TIME.matcher(text);
-        if (unixTime.matches()) {
+        boolean hasColon = text.indexOf(':') >= 0;
+        if (!hasColon && UNIX_TIME.matcher(text).matches()) {
             Instant instant = Instant.EPOCH.plus(
-                    Long.parseLong(text), unixTime.group(1) == null ? ChronoUnit.SECONDS : ChronoUnit.MILLIS);
+                    Long.parseLong(text),
+                    text.length() == UNIX_SECONDS_DIGIT_COUNT ? ChronoUnit.SECONDS : ChronoUnit.MILLIS);
             return Optional.of(new Timestamp(LocalDateTime.ofInstant(instant, ZoneOffset.UTC), ZoneOffset.UTC));
         }
-        Matcher matcher = SYNTAX.matcher(COMPACT_SYNTAX.matcher(text).replaceFirst("$1 $2:$3:$4"));
+        Matcher matcher =
+                SYNTAX.matcher(hasColon ? text : COMPACT_SYNTAX.matcher(text).replaceFirst("$1 $2:$3:$4"));
         if (!matcher.matches()) {
             return Optional.empty();
         }
