@@ -3,6 +3,7 @@ package io.ruthven.shard;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.feed.FeedPage;
 import io.ruthven.protocol.slice.RowDigest;
+import io.ruthven.rows.position.PagePool;
 import io.ruthven.rows.slice.Slice;
 import io.ruthven.rows.slice.SliceSnapshot;
 import io.ruthven.runtime.Platform;
@@ -17,8 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The copies of one shard server, divided among its row threads. */
 final class SliceCopies {
-    /** A thread and, by slice, the copies that only it may access. */
-    private record RowThread(Executor executor, @Nullable Slice[] copies) {}
+    /** A thread and, by slice, the copies that only it may access. They share {@code pool}. */
+    private record RowThread(
+            Executor executor, PagePool pool, @Nullable Slice[] copies) {}
 
     private final List<RowThread> threads = new ArrayList<>();
     private final Executor loop;
@@ -32,10 +34,12 @@ final class SliceCopies {
         this.diverged = diverged;
         List<Integer> slices = assignment.slices();
         for (int index = 0; index < Math.min(threadCount, slices.size()); index++) {
-            threads.add(new RowThread(platform.startWorkerPool("row-" + index, 1), new Slice[sliceCount]));
+            threads.add(
+                    new RowThread(platform.startWorkerPool("row-" + index, 1), new PagePool(), new Slice[sliceCount]));
         }
         for (int index = 0; index < slices.size(); index++) {
-            threads.get(index % threads.size()).copies[slices.get(index)] = new Slice();
+            RowThread thread = threads.get(index % threads.size());
+            thread.copies[slices.get(index)] = new Slice(thread.pool);
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ruthven.protocol.cut.PartPool;
 import io.ruthven.rows.cut.PieceRenderer;
 import io.ruthven.rows.cut.RenderedPiece;
+import io.ruthven.rows.position.PagePool;
 import io.ruthven.rows.slice.Slice;
 import io.ruthven.server.settings.ShardSettings;
 import java.util.List;
@@ -54,7 +55,7 @@ class KeptCutsTest {
     }
 
     private RenderedPiece addCut(long position) {
-        RenderedPiece piece = renderer.renderSlice(new Slice().takeSnapshot());
+        RenderedPiece piece = renderer.renderSlice(new Slice(new PagePool()).takeSnapshot());
         cuts.addCut(position, 1, Map.of(0, piece));
         return piece;
     }

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 final class SampleBook {
     static final String FILL_HEADER = "trade_date,source,fill_id,account_id,instrument_id,quantity,price\n";
 
-    private static final int ACCOUNT_COUNT = 3000;
+    static final int ACCOUNT_COUNT = 3000;
     private static final int INSTRUMENT_COUNT = 20;
     private static final int FILLS_PER_BATCH = 5000;
 

@@ -8,12 +8,13 @@ import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 
 /**
- * Allocates the pages of one shard and recycles them once no snapshot can see them, so copy-on-write creates no garbage.
+ * Allocates the pages of one thread's tables and recycles them once no snapshot can see them, so copy-on-write creates
+ * no garbage. It grows by up to 4 MiB at a time, so small tables should share one. Not thread-safe.
  *
  * <p>Each snapshot ends an epoch. A page of the live table is visible to exactly the open snapshots whose epoch is at
- * least the epoch in which the page was allocated.
+ * least the epoch in which the page was allocated. A snapshot of one table therefore pins the pages of all.
  */
-final class PagePool {
+public final class PagePool {
     private static final int MAX_PAGES_PER_SLAB = Slabs.BYTES / Page.BYTES;
 
     /** Slabs grow by a factor of 4 from one page, so this many hold 85 pages. */
@@ -128,7 +129,7 @@ final class PagePool {
 
     /**
      * Gives the last slabs to the collector, as far as the free pages of the others can hold their rows and one slab
-     * more. Does nothing while a snapshot is open.
+     * more. Does nothing while a snapshot is open. The pool must have only one table.
      *
      * @param pageVisitor replaces the ID of each page of the live table with the result of its argument
      */

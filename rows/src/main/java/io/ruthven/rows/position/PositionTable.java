@@ -28,9 +28,9 @@ final class PositionTable {
         T decodeRow(byte[] slab, int base, int slot);
     }
 
-    private final PagePool pool = new PagePool();
+    private final PagePool pool;
     private final @Nullable InstrumentIndex instrumentIndex;
-    private final GroupLookup lookup = new GroupLookup(pool);
+    private final GroupLookup lookup;
     private long[] lowerBounds = {0};
     private PageDirectory[] directories = new PageDirectory[1];
     private int directoryCount;
@@ -43,9 +43,20 @@ final class PositionTable {
     private long rowDigest;
     private long membershipDigest;
 
-    /** {@code instrumentIndex} is empty. A table without one cannot find or remove rows by instrument. */
-    PositionTable(@Nullable InstrumentIndex instrumentIndex) {
+    /** {@code instrumentIndex} is empty. */
+    PositionTable(InstrumentIndex instrumentIndex) {
+        this(new PagePool(), instrumentIndex);
+    }
+
+    /** Creates a table that may share {@code pool}. It cannot find or remove rows by instrument, nor release slabs. */
+    PositionTable(PagePool pool) {
+        this(pool, null);
+    }
+
+    private PositionTable(PagePool pool, @Nullable InstrumentIndex instrumentIndex) {
+        this.pool = pool;
         this.instrumentIndex = instrumentIndex;
+        lookup = new GroupLookup(pool);
         createFirstPage();
     }
 

@@ -9,9 +9,14 @@ import org.jspecify.annotations.Nullable;
  * buffered until they fill a batched lookup or another method needs them. Not thread-safe.
  */
 public final class RowTable {
-    private final PositionTable table = new PositionTable(null);
+    private final PositionTable table;
     private final long[] deltas = new long[GroupLookup.MAX_KEY_COUNT * PositionTable.DELTA_LENGTH];
     private int deltaCount;
+
+    /** Only one thread may access the tables that share {@code pool}. */
+    public RowTable(PagePool pool) {
+        table = new PositionTable(pool);
+    }
 
     /** Takes the arguments of {@link io.ruthven.protocol.feed.ChangeSink#addDelta}. Allocates nothing but pages. */
     public void addDelta(long key, int tradeDate, int scales, long quantity, long cashHigh, long cashLow) {

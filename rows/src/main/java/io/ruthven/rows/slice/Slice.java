@@ -9,6 +9,7 @@ import io.ruthven.protocol.feed.ChangeSink;
 import io.ruthven.protocol.slice.RowDigest;
 import io.ruthven.protocol.slice.SliceSummary;
 import io.ruthven.rows.position.Balance;
+import io.ruthven.rows.position.PagePool;
 import io.ruthven.rows.position.RowTable;
 import io.ruthven.rows.section.IdSection;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +22,13 @@ import org.jspecify.annotations.Nullable;
  * IllegalStateException} in that call or a later one. The slice must then be discarded.
  */
 public final class Slice implements ChangeSink {
-    private final RowTable rows = new RowTable();
+    private final RowTable rows;
     private final AccountTable accounts = new AccountTable();
+
+    /** Only one thread may access the slices that share {@code pool}. A discarded slice does not return its pages. */
+    public Slice(PagePool pool) {
+        rows = new RowTable(pool);
+    }
 
     @Override
     public void addDelta(long key, int tradeDate, int scales, long quantity, long cashHigh, long cashLow) {

@@ -26,6 +26,7 @@ import io.ruthven.protocol.cut.SplitEntry;
 import io.ruthven.protocol.slice.PieceHash;
 import io.ruthven.protocol.slice.SlicePiece;
 import io.ruthven.rows.collection.PackedMap;
+import io.ruthven.rows.position.PagePool;
 import io.ruthven.rows.position.PositionSettings;
 import io.ruthven.rows.position.PositionStore;
 import io.ruthven.rows.slice.Slice;
@@ -54,7 +55,7 @@ class Format2RenderTest {
     private final Random random = new Random(1);
     private final CutRenderer renderer = new CutRenderer(Runnable::run, 1, new PartPool(0));
     private final PositionStore store = new PositionStore(PositionSettings.createSmall(3), Runnable::run);
-    private final Slice slice = new Slice();
+    private final Slice slice = new Slice(new PagePool());
     private final List<Mark> marks = new ArrayList<>();
     private PackedMap<Instrument> instruments = new PackedMap<>(Instrument::encode, Instrument::decode);
     private PackedMap<Account> accounts = new PackedMap<>(Account::encode, Account::decode);

@@ -22,6 +22,7 @@ import io.ruthven.protocol.slice.SliceSummary;
 import io.ruthven.rows.cut.PieceRenderer;
 import io.ruthven.rows.cut.RenderedPiece;
 import io.ruthven.rows.position.Balance;
+import io.ruthven.rows.position.PagePool;
 import io.ruthven.rows.position.RowDates;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -46,7 +47,7 @@ class SliceTest {
     }
 
     private final Random random = new Random(1);
-    private final Slice slice = new Slice();
+    private final Slice slice = new Slice(new PagePool());
     private final NavigableMap<Long, Row> rows = new TreeMap<>();
     private final NavigableMap<Integer, AccountEntry> accounts = new TreeMap<>();
     private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -74,6 +75,25 @@ class SliceTest {
         assertThat(rows).hasSizeGreaterThan(2 * RowCodec.CHUNK_ROW_COUNT);
         accounts.forEach((id, entry) -> assertThat(slice.findAccount(id)).isEqualTo(entry));
         assertThat(slice.findAccount(accountCount + 1)).isNull();
+    }
+
+    @Test
+    void snapshotsOfSlicesThatShareAPoolCloseInAnyOrder() {
+        PagePool pool = new PagePool();
+        List<Slice> slices = List.of(new Slice(pool), new Slice(pool), new Slice(pool));
+        List<SliceSnapshot> snapshots = new ArrayList<>();
+        for (int round = 0; round < 300; round++) {
+            Slice changedSlice = slices.get(random.nextInt(slices.size()));
+            for (int count = 0; count < 200; count++) {
+                changedSlice.addDelta(RowKey.pack(1, 1 + random.nextInt(5000)), 1, 0, 1, 0, random.nextInt(1000));
+            }
+            snapshots.add(changedSlice.takeSnapshot());
+            while (snapshots.size() > random.nextInt(12)) {
+                SliceSnapshot snapshot = snapshots.remove(random.nextInt(snapshots.size()));
+                assertThat(snapshot.recomputeSummary()).isEqualTo(snapshot.getSummary());
+                snapshot.close();
+            }
+        }
     }
 
     @Test
