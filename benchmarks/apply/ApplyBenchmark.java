@@ -14,6 +14,7 @@ import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.ResultSink;
@@ -61,6 +62,7 @@ public final class ApplyBenchmark {
     private final ByteWriter commands = new ByteWriter();
     private final StateMachine machine;
     private final long[] counters = new long[30];
+    private final Fill[] unamendedFills = new Fill[100_000];
     private long fillCount;
 
     private enum Traffic {
@@ -68,7 +70,10 @@ public final class ApplyBenchmark {
         COUNTER_FILL(4_000_000),
         GROUP_OF_TWO(500_000),
         CANCEL(300_000),
-        CORRECTION(300_000);
+        CORRECTION(300_000),
+        /** A fifth of the commands amend a random one of the latest 100,000 fills. */
+        MIXED(2_000_000),
+        OPENING_POSITION(300_000);
 
         final int commandCount;
 
@@ -101,13 +106,16 @@ public final class ApplyBenchmark {
 
     public static void main(String[] arguments) throws Exception {
         ApplyBenchmark benchmark = new ApplyBenchmark(Path.of(arguments[0]));
-        for (String traffic : System.getProperty("traffic", "FILL,COUNTER_FILL,GROUP_OF_TWO,CANCEL,CORRECTION")
+        for (String traffic : System.getProperty("traffic", "FILL,COUNTER_FILL,GROUP_OF_TWO,CANCEL,CORRECTION,MIXED,OPENING_POSITION,SPLIT")
                 .split(",")) {
+            if (traffic.equals("SPLIT")) {
+                benchmark.measureSplits();
+                continue;
+            }
             for (int round = 0; round < 4; round++) {
                 benchmark.measureCommands(Traffic.valueOf(traffic));
             }
         }
-        benchmark.measureSplits();
         System.exit(0);
     }
 
@@ -179,15 +187,43 @@ public final class ApplyBenchmark {
             switch (traffic) {
                 case FILL, COUNTER_FILL -> encodeFill(commands, traffic);
                 case GROUP_OF_TWO -> Group.of(createFill(), createFill()).encode(commands);
-                case CANCEL, CORRECTION -> createAmendment(traffic).encode(commands);
+                case CANCEL, CORRECTION -> createAmendment(traffic, applyNewFill()).encode(commands);
+                case MIXED -> encodeMixedCommand();
+                case OPENING_POSITION -> createOpeningPosition().encode(commands);
             }
         }
     }
 
-    /** Applies a new fill and returns its first amendment. */
-    private Command createAmendment(Traffic traffic) {
-        Fill original = createFill();
-        applyCommand(original);
+    private Fill applyNewFill() {
+        Fill fill = createFill();
+        applyCommand(fill);
+        return fill;
+    }
+
+    private void encodeMixedCommand() {
+        int index = random.nextInt(unamendedFills.length);
+        Fill original = unamendedFills[index];
+        if (original != null && random.nextInt(4) == 0) {
+            unamendedFills[index] = null;
+            createAmendment(random.nextBoolean() ? Traffic.CANCEL : Traffic.CORRECTION, original)
+                    .encode(commands);
+        } else {
+            unamendedFills[index] = createFill();
+            unamendedFills[index].encode(commands);
+        }
+    }
+
+    private Command createOpeningPosition() {
+        return new OpeningPosition(
+                FillId.ofBackOffice(LocalDate.ofEpochDay(EPOCH_DAY), "opening-" + fillCount++),
+                1 + random.nextInt(ACCOUNT_COUNT),
+                1 + random.nextInt(INSTRUMENT_COUNT),
+                BigDecimal.valueOf(drawSkewed(5000)),
+                BigDecimal.valueOf(-random.nextInt(1_000_000), 2),
+                "first load");
+    }
+
+    private Command createAmendment(Traffic traffic, Fill original) {
         Fill other = createFill();
         FillId id = new FillId(
                 original.id().tradeDate(), original.id().source(), other.id().text());

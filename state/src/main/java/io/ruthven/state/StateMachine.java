@@ -1,5 +1,6 @@
 package io.ruthven.state;
 
+import io.ruthven.state.booking.trade.FirstAmendmentPlanner;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.BackOfficeBooking;
 import io.ruthven.protocol.command.Booking;
@@ -145,7 +146,7 @@ public final class StateMachine {
 
     /** Returns a resolver through which another thread takes work from {@link #findDuplicates} and {@link #applyBatch}. */
     public FillResolver createResolver() {
-        return new FillResolver(history, () -> state.getLedger().getReference());
+        return new FillResolver(history, () -> state.getLedger().getReference(), new FirstAmendmentPlanner(), completedPosition::getAcquire);
     }
 
     /** Returns a finder through which another thread answers most retries before {@link #findDuplicates}. */
@@ -424,7 +425,8 @@ public final class StateMachine {
     private void applySingleCommand(PreparedBatch batch, int index, String principal) {
         log.advancePosition(1);
         if (!state.getLedger().tryApplyCopy(batch, index, principal)
-                && !state.getLedger().tryApplyFills(batch, index)) {
+                && !state.getLedger().tryApplyFills(batch, index)
+                && !state.getLedger().tryApplyAmendment(batch, index, principal)) {
             applyDecodedCommand(batch, index, principal);
         }
     }

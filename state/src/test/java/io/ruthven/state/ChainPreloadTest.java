@@ -5,6 +5,7 @@ import static io.ruthven.state.Commands.createCorrection;
 import static io.ruthven.state.Commands.createFill;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Adjustment;
 import io.ruthven.protocol.command.Cancel;
@@ -45,10 +46,20 @@ class ChainPreloadTest {
     }
 
     @Test
-    void amendmentWithoutAPreloadNeedsABlockingRead() {
-        state.requireApplied(createCorrection("b", "a", "2", "1"));
+    void secondAmendmentWithoutAPreloadNeedsABlockingRead() {
+        state.requireApplied(createCorrection("b", "a", "2", "1"), createCorrection("c", "a", "3", "1"));
 
         assertThat(blockingReadCount).isPositive();
+    }
+
+    @Test
+    void firstAmendmentThatTheGeneralRulesDecideNeedsNoBlockingRead() {
+        PreparedBatch batch = preloadBatch(createCancel("b", "a"));
+        state.requireApplied(new Split(Commands.createBackOfficeId(1, "split"), 1, 2, 1, "2 for 1"));
+        blockingReadCount = 0;
+
+        assertThat(applyBatch(batch).reason()).isEqualTo(Reason.ORIGINAL_BEFORE_SPLIT_OR_EXPIRY);
+        assertThat(blockingReadCount).isZero();
     }
 
     /** The sequencer sends no heartbeat during the scans of a log entry. */

@@ -1,5 +1,8 @@
 package io.ruthven.state.booking;
 
+import io.ruthven.state.prepare.PreparedAmendment;
+import io.ruthven.state.booking.trade.FirstAmendmentPlanner;
+import io.ruthven.state.booking.fastpath.AmendmentFastPath;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.BackOfficeBooking;
 import io.ruthven.protocol.command.BookedAction;
@@ -61,6 +64,7 @@ public final class Ledger {
     private final BookingContext context;
     private final Catalogs catalogs;
     private final FillFastPath fastPath;
+    private final AmendmentFastPath amendmentFastPath;
     private final ActionRules actions;
     private final Version2Units version2Units;
     private final TradeDateRepair tradeDateRepair;
@@ -101,6 +105,7 @@ public final class Ledger {
         this.version2Units = new Version2Units(context);
         this.tradeDateRepair = new TradeDateRepair(context);
         this.fastPath = new FillFastPath(context);
+        this.amendmentFastPath = new AmendmentFastPath(context, new FirstAmendmentPlanner());
     }
 
     /**
@@ -110,12 +115,14 @@ public final class Ledger {
      */
     public CompletableFuture<Void> findDuplicates(PreparedBatch batch) {
         rejectAmbiguousDefinitions(batch);
+        batch.prefetchAmendments();
         CompletableFuture<Void> repeats = DuplicateDetector.findDuplicates(context, batch);
-        return batch.hasOnlyFills() ? repeats : CompletableFuture.allOf(repeats, preloadChains(batch));
+        return batch.hasOnlyFills() ? repeats : CompletableFuture.allOf(repeats, ChainPreloader.preloadChains(context, batch));
     }
 
     /** Starts the disk reads that the amendments and reversals of a parsed batch need. The future completes on the sequencer. */
     public CompletableFuture<Void> preloadChains(PreparedBatch batch) {
+        batch.prefetchAmendments();
         return ChainPreloader.preloadChains(context, batch);
     }
 
@@ -133,6 +140,7 @@ public final class Ledger {
         }
         context.recorder().setPreloadedRecords(records);
         fastPath.prefetchBatch(batch);
+        batch.prefetchAmendments();
     }
 
     /**
@@ -146,6 +154,19 @@ public final class Ledger {
     /** Applies the command at {@code index} of a resolved batch if it has only fills and certainly succeeds. */
     public boolean tryApplyFills(PreparedBatch batch, int index) {
         return fastPath.tryApplyCommand(batch, index);
+    }
+
+    /** Applies the command at {@code index} of a resolved batch if it is the first amendment of a fill and certainly succeeds. */
+    public boolean tryApplyAmendment(PreparedBatch batch, int index, String principal) {
+        PreparedAmendment amendment = batch.findAmendment(index);
+        if (amendment == null) {
+            return false;
+        }
+        if (amendmentFastPath.tryApplyAmendment(amendment, principal)) {
+            return true;
+        }
+        ChainPreloader.retainOriginal(context, amendment);
+        return false;
     }
 
     /** Does {@link #applyBookings} for the command at {@code index} if it is known to be a copy of a recent fill. */

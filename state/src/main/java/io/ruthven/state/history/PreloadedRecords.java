@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PreloadedRecords {
     /** Selects a booking's own record instead of a revision of its chain. */
-    public static final int BOOKING_REVISION = -1;
+    public static final int BOOKING_REVISION = ChainKeys.BOOKING_REVISION;
 
     private record Key(FillId id, int revision) {}
 

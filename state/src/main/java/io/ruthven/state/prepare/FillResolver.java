@@ -1,5 +1,6 @@
 package io.ruthven.state.prepare;
 
+import java.util.function.LongSupplier;
 import io.ruthven.rows.collection.Prefetch;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.KeyFilter;
@@ -8,8 +9,9 @@ import java.util.function.Supplier;
 
 /**
  * The second stage of the pipeline. It hashes each fill's key, compares it with all but the newest keys, and looks up
- * the account and the instrument. For a long batch it also computes the {@link FillEffects}. One thread uses an instance at
- * a time, while the sequencer goes on applying.
+ * the account and the instrument. For a long batch it also computes the {@link FillEffects}. {@link
+ * AmendmentResolver} does the same for cancels and corrections. One thread uses an instance at a time,
+ * while the sequencer goes on applying.
  *
  * <p>No finding becomes wrong later: a batch is resolved again after a retirement, the units of an instrument with
  * rows never change, and the batch records which keys remain to be checked. Whatever was not found, the sequencer looks
@@ -23,6 +25,7 @@ public final class FillResolver {
 
     private final FillHistory history;
     private final KeyProber prober;
+    private final AmendmentResolver amendmentResolver;
     private final Supplier<ReferenceView> currentReference;
 
     /** Indexed by the top bits of a hash: the {@link #batchNumber} in which such a hash occurred last. */
@@ -31,10 +34,16 @@ public final class FillResolver {
     private byte batchNumber;
     private boolean[] mayBeOld = new boolean[PreparedBatch.MAX_COMMAND_COUNT];
 
-    /** {@code currentReference} is thread-safe, and returns another view after the hash seed has changed. */
-    public FillResolver(FillHistory history, Supplier<ReferenceView> currentReference) {
+    /**
+     * Creates a resolver with a planner of its own.
+     *
+     * @param currentReference thread-safe; returns another view after the hash seed has changed
+     * @param completedPosition thread-safe; returns a position up to which the history has every record
+     */
+    public FillResolver(FillHistory history, Supplier<ReferenceView> currentReference, AmendmentPlanner planner, LongSupplier completedPosition) {
         this.history = history;
         this.prober = history.createProber();
+        this.amendmentResolver = new AmendmentResolver(history, prober, planner, completedPosition);
         this.currentReference = currentReference;
     }
 
@@ -47,6 +56,7 @@ public final class FillResolver {
             reference.resolveIds(batch.getFills(), mayBeOld);
             markPossibleRepeats(batch);
             computeEffects(batch, reference.instruments());
+            batch.getResolution().amendments = amendmentResolver.resolveAmendments(batch, reference);
             batch.getResolution().complete(generation, uncheckedKeys);
         }
     }

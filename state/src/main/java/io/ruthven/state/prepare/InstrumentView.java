@@ -1,5 +1,6 @@
 package io.ruthven.state.prepare;
 
+import io.ruthven.protocol.command.InstrumentUnits;
 import io.ruthven.rows.collection.KeyIndexer;
 
 /** The units of instruments. Those of an instrument that {@link #hasRows} never change, so any thread may read them. */
@@ -18,6 +19,8 @@ public interface InstrumentView {
 
     /** Returns whether an opening position or a split may follow {@code epochDay}. On another thread this is only a hint. */
     boolean mayPrecedeBoundary(int index, int epochDay);
+
+    InstrumentUnits getUnits(int index);
 
     int getQuantityScale(int index);
 

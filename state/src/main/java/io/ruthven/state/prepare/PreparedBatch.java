@@ -92,6 +92,18 @@ public final class PreparedBatch {
         return resolution.effects;
     }
 
+    /** Returns null unless the command at {@code index} of a resolved batch may be the first amendment of a fill. */
+    public @Nullable PreparedAmendment findAmendment(int index) {
+        return resolution.amendments == null ? null : resolution.amendments.findAmendment(index);
+    }
+
+    /** Loads what the sequencer reads for the amendments of a resolved batch. */
+    public void prefetchAmendments() {
+        if (resolution.amendments != null) {
+            resolution.amendments.prefetchContents();
+        }
+    }
+
     /** Returns the history records that were requested for the amendments and reversals, or null if none were. */
     public @Nullable PreloadedRecords getPreloadedRecords() {
         return preloadedRecords;

@@ -26,8 +26,13 @@ public record ReferenceView(KeyIndexer accountIds, InstrumentView instruments) {
      * A thread other than the sequencer may get the latter for defined IDs too.
      */
     int findInstrumentIndex(FillList fills, int index) {
-        return accountIds.findIndex(fills.getAccountId(index)) == KeyIndexer.NO_INDEX
+        return findInstrumentIndex(fills.getAccountId(index), fills.getInstrumentId(index));
+    }
+
+    /** Does {@link #findInstrumentIndex(FillList, int)} for any row. */
+    public int findInstrumentIndex(int accountId, int instrumentId) {
+        return accountIds.findIndex(accountId) == KeyIndexer.NO_INDEX
                 ? KeyIndexer.NO_INDEX
-                : instruments.getIds().findIndex(fills.getInstrumentId(index));
+                : instruments.getIds().findIndex(instrumentId);
     }
 }

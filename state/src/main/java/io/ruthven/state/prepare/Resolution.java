@@ -10,6 +10,9 @@ final class Resolution {
     /** Whether {@link RetryFinder} has marked for single apply every fill that seemed to be booked at that time. */
     boolean areRepeatsMarked;
 
+    @Nullable
+    AmendmentList amendments;
+
     private @Nullable Object generation;
     private @Nullable KeyFilter uncheckedKeys;
 
@@ -18,6 +21,7 @@ final class Resolution {
     }
 
     void clear() {
+        amendments = null;
         generation = null;
         uncheckedKeys = null;
     }

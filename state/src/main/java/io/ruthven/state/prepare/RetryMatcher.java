@@ -1,5 +1,6 @@
 package io.ruthven.state.prepare;
 
+import io.ruthven.state.history.ChainKeys;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryRecord;
 import io.ruthven.state.history.KeyProber;
@@ -7,9 +8,6 @@ import java.util.function.LongSupplier;
 
 /** Compares one fill with its original in the history. One thread uses an instance at a time. */
 final class RetryMatcher {
-    /** Follows a fill's key in the key of the record that its first amendment writes. */
-    private static final byte FIRST_REVISION = 1;
-
     final KeyProber prober;
     private final FillHistory history;
     private final LongSupplier completedPosition;
@@ -45,7 +43,7 @@ final class RetryMatcher {
 
     private boolean mayBeAmended(byte[] key, int offset, int length) {
         System.arraycopy(key, offset, revisionKey, 0, length);
-        revisionKey[length] = FIRST_REVISION;
+        revisionKey[length] = ChainKeys.FIRST_REVISION;
         return prober.mayContain(history.hashKey(revisionKey, 0, length + 1));
     }
 }

@@ -1,5 +1,7 @@
 package io.ruthven.state.booking.context;
 
+import org.jspecify.annotations.Nullable;
+import io.ruthven.state.prepare.PreparedAmendment;
 import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Execution;
@@ -56,6 +58,28 @@ public record BookingContext(
         return batch.getUncheckedKeys().skipAbsentKeys(batch.getFills().getHashes(), firstFill, endFill) - firstFill;
     }
 
+    /** Returns true if the command at {@code index} of a resolved batch is certainly a new amendment of an open date. */
+    public boolean isNewAmendment(PreparedBatch batch, int index) {
+        return isNewAmendment(batch.findAmendment(index));
+    }
+
+    private boolean isNewAmendment(@Nullable PreparedAmendment amendment) {
+        return amendment != null && !catalogs.getClosedDates().isClosed(amendment.getEpochDay()) && !amendment.mayBeBooked();
+    }
+
+    /**
+     * Returns true if {@code amendment} is new and certainly the only one that names its original, whose date is open,
+     * and no pending amendment names it. Prepared records have the newest layout, so it is false under older versions.
+     */
+    public boolean isFirstAmendment(PreparedAmendment amendment) {
+        return recorder.isSelfContained()
+                && isNewAmendment(amendment)
+                && !catalogs.getClosedDates().isClosed(amendment.getOriginalEpochDay())
+                && !amendment.mayFollowAmendment()
+                && !pendingFilter.mayAwait(amendment.getIdHash())
+                && !pendingFilter.mayAwait(amendment.getOriginalHash());
+    }
+
     /** Returns the number of pending amendments that wait for the trades of a resolved batch, up to {@code maxCount}. */
     public int countWaitingAmendments(PreparedBatch batch, int maxCount) {
         int count = 0;
@@ -110,7 +134,11 @@ public record BookingContext(
     /** Validates the contents of a fill, a correction or one side of a transfer, and returns their effect. */
     public RowChange evaluateExecution(Execution execution) {
         requireAccount(execution.accountId());
-        InstrumentUnits instrument = requireInstrument(execution.instrumentId());
+        return evaluateExecution(execution, requireInstrument(execution.instrumentId()));
+    }
+
+    /** Does {@link #evaluateExecution(Execution)}, on any thread, for a defined account and instrument. */
+    public static RowChange evaluateExecution(Execution execution, InstrumentUnits instrument) {
         RejectionException.rejectIf(execution.quantity().signum() == 0, Reason.ZERO_QUANTITY);
         RejectionException.rejectIf(execution.price().scale() > instrument.priceScale(), Reason.EXCESS_DECIMALS);
         return RowChange.ofExecution(execution, instrument.multiplier());

@@ -1,5 +1,6 @@
 package io.ruthven.state.booking.context;
 
+import io.ruthven.state.history.ChainKeys;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.FillId;
@@ -9,7 +10,7 @@ import java.util.function.BiConsumer;
 /** Where a fill (depth 0) or an attached amendment lies in its chain. */
 public record ChainLink(FillId rootId, int depth) {
     /** The key of an identity and this revision holds its link. */
-    public static final int REVISION = 0;
+    public static final int REVISION = ChainKeys.LINK_REVISION;
 
     public void encode(ByteWriter writer) {
         rootId.encode(writer);

@@ -2,6 +2,9 @@ package io.ruthven.state.booking.context;
 
 import static io.ruthven.state.history.PreloadedRecords.BOOKING_REVISION;
 
+import io.ruthven.state.history.ChainKeys;
+import io.ruthven.state.prepare.PreparedAmendment;
+import io.ruthven.state.prepare.AmendmentEffects;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Amendment;
@@ -113,6 +116,12 @@ public final class HistoryRecorder {
         preloadedRecords = records;
     }
 
+    /** Adds the record of a booking of an open date to those of {@link #setPreloadedRecords}. */
+    public void addPreloadedBooking(FillId id, HistoryRecord booking) {
+        preloadedRecords = preloadedRecords == null ? new PreloadedRecords() : preloadedRecords;
+        preloadedRecords.addRecord(id, BOOKING_REVISION, booking);
+    }
+
     public RecentFills getRecentFills() {
         return recentFills;
     }
@@ -159,13 +168,27 @@ public final class HistoryRecorder {
             Booking booking, Result result, String principal, EncodedChanges changes, ChangeDates dates) {
         int keyLength = writeBookingKey(booking.id());
         writeEntryHead(booking, result, principal);
-        HistoryEntry.writeTail(record, changes, 0, false);
-        if (booking instanceof Cancel cancel && cancel.quantity().signum() != 0) {
-            Decimals.writeDecimal(record, cancel.quantity());
-        }
+        BookingRecords.writeBookingTail(record, booking, changes);
         writeDatesAndScales(changes, 0, dates);
         appendRecord(booking.id().getEpochDay(), keyLength);
         recordContinuations(booking, result, principal, changes, dates, 1);
+    }
+
+    /** Does {@link #recordBooking}, and {@link #recordChain} for the link and the first revision, from prepared bytes. */
+    public void recordFirstAmendment(PreparedAmendment amendment, AmendmentEffects.Records records, String principal) {
+        byte[] bytes = records.bytes();
+        long position = log.getPosition();
+        int epochDay = amendment.getEpochDay();
+        record.clear();
+        record.writeRaw(bytes, 0, records.getIdLength());
+        HistoryEntry.writeOrigin(record, log.getTimestampMicros(), truncatePrincipal(principal));
+        record.writeRaw(bytes, records.commandOffset(), records.tailOffset() - records.commandOffset());
+        Result.ofApplied(position).encode(record);
+        record.writeRaw(bytes, records.tailOffset(), bytes.length - records.tailOffset());
+        appendBytes(epochDay, amendment.getIdHash(), record.getArray(), 0, records.getIdLength(), record.getLength());
+        appendBytes(epochDay, amendment.getLinkHash(), bytes, 0, records.linkKeyLength(), records.revisionOffset());
+        appendBytes(amendment.getOriginalEpochDay(), amendment.getRevisionHash(), bytes, records.revisionOffset(), records.revisionKeyLength(), records.commandOffset() - records.revisionOffset());
+        recentFills.evictFill(amendment.getOriginalHash());
     }
 
     /** Records the chunks of {@code changes} from {@code firstChunk} on. Chunk 0 exists even without a change. */
@@ -207,8 +230,8 @@ public final class HistoryRecorder {
     /** Records chain state under the key ({@code id}, {@code revision}), which no booking's key can equal. */
     public void recordChain(FillId id, int revision, Consumer<ByteWriter> encoder) {
         recentFills.evictFill(hashWrittenKey(writeBookingKey(id)));
-        int keyLength = writeChainKey(id, revision);
-        encoder.accept(RecordKind.CHAIN.writeTag(record));
+        record.clear();
+        int keyLength = BookingRecords.writeChainRecord(record, id, revision, encoder);
         if (isBuffering) {
             bufferedChains.add(new BufferedChain(id, revision, keyLength, record.toByteArray()));
         } else {
@@ -278,16 +301,16 @@ public final class HistoryRecorder {
     /** Loads, with overlapping misses, the index memory for the keys that the first amendment of a fill uses. */
     public void prefetchKeys(Amendment amendment) {
         prefetchedHashes[0] = hashWrittenKey(writeBookingKey(amendment.id()));
-        prefetchedHashes[1] = hashWrittenKey(writeChainKey(amendment.id(), ChainLink.REVISION));
+        prefetchedHashes[1] = hashWrittenKey(writeKey(amendment.id(), ChainLink.REVISION));
         prefetchedHashes[2] = hashWrittenKey(writeBookingKey(amendment.originalId()));
-        prefetchedHashes[3] = hashWrittenKey(writeChainKey(amendment.originalId(), 1));
+        prefetchedHashes[3] = hashWrittenKey(writeKey(amendment.originalId(), ChainKeys.FIRST_REVISION));
         history.prefetch(prefetchedHashes, prefetchedHashes.length);
     }
 
     /** Returns false if the fill with this key has certainly not been amended. Allocates nothing. */
     public boolean mayBeAmended(byte[] key, int offset, int length) {
         record.clear();
-        record.writeRaw(key, offset, length).writeVarLong(1);
+        record.writeRaw(key, offset, length).writeVarLong(ChainKeys.FIRST_REVISION);
         return history.mayContain(hashWrittenKey(record.getLength()));
     }
 
@@ -353,7 +376,8 @@ public final class HistoryRecorder {
                 record.getValueLength());
     }
 
-    private @Nullable HistoryRecord findRecord(FillId id, int revision) {
+    /** Does {@link #findRecordAsync} and may block. The result is valid until the next call. */
+    public @Nullable HistoryRecord findRecord(FillId id, int revision) {
         HistoryRecord preloaded = preloadedRecords == null ? null : preloadedRecords.findRecord(id, revision);
         if (preloaded != null) {
             return preloaded;
@@ -363,7 +387,8 @@ public final class HistoryRecorder {
     }
 
     private int writeKey(FillId id, int revision) {
-        return revision == BOOKING_REVISION ? writeBookingKey(id) : writeChainKey(id, revision);
+        record.clear();
+        return ChainKeys.writeKey(record, id, revision).getLength();
     }
 
     private static ByteReader openValue(HistoryRecord found) {
@@ -382,26 +407,17 @@ public final class HistoryRecorder {
     }
 
     private int writeBookingKey(FillId id) {
-        record.clear();
-        id.encode(record);
-        return record.getLength();
+        return writeKey(id, BOOKING_REVISION);
     }
 
-    private int writeChainKey(FillId id, int revision) {
-        writeBookingKey(id);
-        return record.writeVarLong(revision).getLength();
-    }
-
-    /** Omits a cancel's quantity, which readers of release 0.2.0 cannot decode. */
     private void writeEntryHead(Command command, Result result, String principal) {
-        Command recorded = command instanceof Cancel cancel ? cancel.downgradeTo(2) : command;
+        Command recorded = BookingRecords.toRecordedCommand(command);
         HistoryEntry.writeHead(record, log.getTimestampMicros(), truncatePrincipal(principal), recorded, result);
     }
 
     private void writeDatesAndScales(EncodedChanges changes, int chunkIndex, ChangeDates dates) {
-        if (isSelfContained() && changes.getChunkCount() > 0) {
-            dates.encode(record);
-            changes.writeScales(chunkIndex, record);
+        if (isSelfContained()) {
+            BookingRecords.writeDatesAndScales(record, changes, chunkIndex, dates);
         }
     }
 
@@ -420,7 +436,11 @@ public final class HistoryRecorder {
 
     private void appendBytes(int epochDay, int keyLength, byte[] bytes, int length) {
         long hash = keyLength == 0 ? 0 : history.hashKey(bytes, 0, keyLength);
+        appendBytes(epochDay, hash, bytes, 0, keyLength, length);
+    }
+
+    private void appendBytes(int epochDay, long hash, byte[] bytes, int offset, int keyLength, int length) {
         maxEpochDay = Math.max(maxEpochDay, epochDay);
-        history.append(log.getPosition(), epochDay, hash, bytes, 0, keyLength, length, bytes, 0);
+        history.append(log.getPosition(), epochDay, hash, bytes, offset, keyLength, length, bytes, 0);
     }
 }

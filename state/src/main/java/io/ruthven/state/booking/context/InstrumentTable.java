@@ -101,7 +101,8 @@ public final class InstrumentTable implements InstrumentView {
         return epochDay < maxBoundaryEpochDay && epochDay < getField(index, SCALES) >>> BOUNDARY_SHIFT;
     }
 
-    InstrumentUnits getUnits(int index) {
+    @Override
+    public InstrumentUnits getUnits(int index) {
         return new InstrumentUnits(
                 BigDecimal.valueOf(getUnscaledMultiplier(index), getMultiplierScale(index)),
                 getPriceScale(index),

@@ -1,5 +1,7 @@
 package io.ruthven.state.booking.context;
 
+import io.ruthven.protocol.slice.Slices;
+import io.ruthven.state.prepare.AmendmentEffects;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
@@ -141,22 +143,31 @@ public final class OverflowGuard {
 
     /** Raises the bounds for the fill at {@code index}, or charges its slice, unless that would not exclude overflow. */
     public boolean tryRaiseBounds(FillList fills, FillEffects effects, int index) {
-        long quantityMagnitude = getMagnitude(effects.getQuantity(index));
-        long cashMagnitude = getMagnitude(effects.getCashHigh(index));
-        return shards == null
-                ? instruments.tryRaiseBounds(effects.getInstrumentIndex(index), quantityMagnitude, cashMagnitude)
-                : shards.getAllowances().tryCharge(fills.getAccountId(index), quantityMagnitude, cashMagnitude);
+        return tryRaiseBounds(fills.getAccountId(index), effects.getInstrumentIndex(index), effects.getQuantity(index), effects.getCashHigh(index));
     }
 
     /** Undoes {@link #tryRaiseBounds} for a fill that the general rules will decide. A bound may stay too high. */
     public void refundFill(FillList fills, FillEffects effects, int index) {
-        if (shards != null) {
-            shards.getAllowances()
-                    .refundCharge(
-                            fills.getAccountId(index),
-                            getMagnitude(effects.getQuantity(index)),
-                            getMagnitude(effects.getCashHigh(index)));
+        refundAmounts(fills.getAccountId(index), effects.getQuantity(index), effects.getCashHigh(index));
+    }
+
+    /** Adds the changes of an amendment, whose instruments have rows, unless the bounds do not exclude overflow. */
+    public boolean tryAddAmendment(AmendmentEffects effects, int epochDay) {
+        AmendmentEffects.Change removed = effects.removed();
+        AmendmentEffects.Change added = effects.added();
+        if (!tryRaiseBounds(removed.accountId(), removed.instrumentIndex(), removed.quantity(), removed.cashHigh())) {
+            return false;
         }
+        if (added != null
+                && !tryRaiseBounds(added.accountId(), added.instrumentIndex(), added.quantity(), added.cashHigh())) {
+            refundAmounts(removed.accountId(), removed.quantity(), removed.cashHigh());
+            return false;
+        }
+        addChange(removed, epochDay);
+        if (added != null) {
+            addChange(added, epochDay);
+        }
+        return true;
     }
 
     /** Adds the fills from {@code start} to {@code end} exclusive, which {@link #tryRaiseBounds} has accepted. */
@@ -232,6 +243,25 @@ public final class OverflowGuard {
 
     public @Nullable Balance findBalance(int accountId, int instrumentId) {
         return rowReader.findBalance(accountId, instrumentId);
+    }
+
+    private boolean tryRaiseBounds(int accountId, int instrumentIndex, long quantity, long cashHigh) {
+        return shards == null
+                ? instruments.tryRaiseBounds(instrumentIndex, getMagnitude(quantity), getMagnitude(cashHigh))
+                : shards.getAllowances().tryCharge(accountId, getMagnitude(quantity), getMagnitude(cashHigh));
+    }
+
+    private void refundAmounts(int accountId, long quantity, long cashHigh) {
+        if (shards != null) {
+            shards.getAllowances().refundCharge(accountId, getMagnitude(quantity), getMagnitude(cashHigh));
+        }
+    }
+
+    private void addChange(AmendmentEffects.Change change, int epochDay) {
+        digests.addTerm(Slices.getBucket(change.accountId()), change.digestTerm());
+        if (shards == null) {
+            positions.addDelta(change.accountId(), change.instrumentId(), epochDay, change.quantity(), change.cashHigh(), change.cashLow());
+        }
     }
 
     /** Changes nothing. */

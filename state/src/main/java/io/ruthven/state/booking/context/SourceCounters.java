@@ -115,6 +115,11 @@ public final class SourceCounters {
         counter.addBookings(isCounted ? 1 : 0, position, timestampMicros);
     }
 
+    /** Does {@link #countEntry} for the own entry of an amendment. */
+    public void countBooking(int epochDay, int source, long position, long timestampMicros) {
+        getCounter(epochDay, source, position).addBookings(1, position, timestampMicros);
+    }
+
     /** Returns the open dates on which {@code source} has bookings, in no particular order. */
     public List<Integer> getEpochDays(int source) {
         return epochDaysBySource.getOrDefault(source, List.of());

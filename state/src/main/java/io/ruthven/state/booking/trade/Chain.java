@@ -1,5 +1,6 @@
 package io.ruthven.state.booking.trade;
 
+import java.util.Collections;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Amendment;
@@ -78,7 +79,7 @@ public final class Chain {
         /** Returns this state with the highest of {@code corrections}, if any, as its known winner. */
         State withWinner(List<ChainTimeline.Step> corrections) {
             ChainTimeline.Step highest =
-                    corrections.stream().max(ChainTimeline.PRECEDENCE).orElse(null);
+                    corrections.isEmpty() ? null : Collections.max(corrections, ChainTimeline.PRECEDENCE);
             return highest == null
                     ? new State(cancelled, 0, null, true, steps, waitingIds)
                     : new State(cancelled, highest.depth(), (Correction) highest.amendment(), true, steps, waitingIds);
@@ -175,9 +176,10 @@ public final class Chain {
             Predicate<Correction> precedesCancel,
             Predicate<ChainTimeline.Step> isSuperseded,
             Supplier<@Nullable ChainTimeline> timeline) {
-        if (!(amendment instanceof Cancel cancel) || cancel.matchesExecution(root.execution())) {
+        if (acceptsByFirstContents(amendment)) {
             return true;
         }
+        Cancel cancel = (Cancel) amendment;
         List<ChainTimeline.Step> candidates = new ArrayList<>(seenCorrections);
         if (state.cancelled()) {
             ChainTimeline cancelled = timeline.get();
@@ -192,6 +194,11 @@ public final class Chain {
         }
         candidates.addAll(state.listWinner());
         return matchesCorrection(cancel, candidates, precedesCancel, isSuperseded);
+    }
+
+    /** Returns whether {@link #acceptsAmendment} is true whatever other amendments the chain has. */
+    boolean acceptsByFirstContents(Amendment amendment) {
+        return !(amendment instanceof Cancel cancel) || cancel.matchesExecution(root.execution());
     }
 
     /** Compares the account and instrument of {@code cancel} with the first and the last contents. */
@@ -302,6 +309,10 @@ public final class Chain {
         if (wins && !state.cancelled()) {
             state = new State(false, depth, correction);
         }
+    }
+
+    void encodeState(ByteWriter writer) {
+        state.encode(writer);
     }
 
     void recordIfChanged(HistoryRecorder recorder) {

@@ -1,5 +1,10 @@
 package io.ruthven.state.booking.trade;
 
+import org.jspecify.annotations.Nullable;
+import io.ruthven.state.history.KeyProber;
+import io.ruthven.state.history.FillHistory;
+import io.ruthven.state.prepare.ReferenceView;
+import io.ruthven.state.prepare.PreparedAmendment;
 import io.ruthven.protocol.command.AliasCheck;
 import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.Booking;
@@ -30,9 +35,13 @@ import java.util.stream.IntStream;
 public final class ChainPreloader {
     private static final CompletableFuture<Void> COMPLETED = CompletableFuture.allOf();
 
+    /** The reads of one task are serial, and each task costs the sequencer two hand-offs. */
+    private static final int LOOKUPS_PER_TASK = 8;
+
     private final BookingContext context;
     private final HistoryRecorder recorder;
     private final PreloadedRecords records = new PreloadedRecords();
+    private final List<PreparedAmendment> unreadAmendments = new ArrayList<>();
     private final Set<FillId> scannedRootIds = new HashSet<>();
     private final Map<Long, CompletableFuture<Map<FillId, ChainUpdate>>> scansByPosition = new HashMap<>();
 
@@ -44,7 +53,7 @@ public final class ChainPreloader {
     /** Leaves the records with the resolved {@code batch}. The future completes on the sequencer, perhaps at once. */
     public static CompletableFuture<Void> preloadChains(BookingContext context, PreparedBatch batch) {
         HistoryRecorder recorder = context.recorder();
-        int firstRetryIndex = findPossibleRetry(recorder, batch, 0);
+        int firstRetryIndex = findPossibleRetry(context, batch, 0);
         if (batch.hasOnlyFills() && firstRetryIndex == batch.getCommandCount()) {
             return COMPLETED;
         }
@@ -52,7 +61,7 @@ public final class ChainPreloader {
         batch.setPreloadedRecords(preloader.records);
         List<CompletableFuture<?>> reads = new ArrayList<>();
         for (int index = 0; index < batch.getCommandCount(); index++) {
-            if (!batch.hasOnlyFills(index) && !batch.hasEarlyResult(index)) {
+            if (!batch.hasOnlyFills(index) && !batch.hasEarlyResult(index) && !preloader.tryPreloadFirstAmendment(batch.findAmendment(index))) {
                 if (batch.getCommand(index) instanceof Group group && group.aliasCheck() != null) {
                     preloader.preloadAliases(group.members().get(0), group.aliasCheck(), reads);
                 }
@@ -66,32 +75,88 @@ public final class ChainPreloader {
                 }
             }
         }
+        preloader.readOriginals(reads);
         for (int index = firstRetryIndex;
                 index < batch.getCommandCount();
-                index = findPossibleRetry(recorder, batch, index + 1)) {
+                index = findPossibleRetry(context, batch, index + 1)) {
             IdentityCheck.getBookings(batch.getCommand(index))
                     .forEach(booking -> reads.add(preloader.preloadChain(booking.id())));
         }
         return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new));
     }
 
+    /** Gives the general rules the original that was read for {@code amendment}, whose effects the fast path has declined. */
+    public static void retainOriginal(BookingContext context, PreparedAmendment amendment) {
+        PreparedAmendment.Original original = amendment.getOriginal();
+        FillId originalId = amendment.getAmendment().originalId();
+        if (original != null && !context.isClosed(originalId)) {
+            context.recorder().addPreloadedBooking(originalId, original.record());
+        }
+    }
+
     /** Returns the first command from {@code startIndex} on whose own identity apply may have to read, or else the command count. */
-    private static int findPossibleRetry(HistoryRecorder recorder, PreparedBatch batch, int startIndex) {
+    private static int findPossibleRetry(BookingContext context, PreparedBatch batch, int startIndex) {
         int index = batch.findSingleApplyCommand(startIndex);
-        while (index < batch.getCommandCount() && (batch.hasEarlyResult(index) || !mayBeOld(recorder, batch, index))) {
+        while (index < batch.getCommandCount() && (batch.hasEarlyResult(index) || !mayBeOld(context, batch, index))) {
             index = batch.findSingleApplyCommand(index + 1);
         }
         return index;
     }
 
-    private static boolean mayBeOld(HistoryRecorder recorder, PreparedBatch batch, int commandIndex) {
+    private static boolean mayBeOld(BookingContext context, PreparedBatch batch, int commandIndex) {
         for (int index = batch.getFirstFill(commandIndex); index < batch.getFirstFill(commandIndex + 1); index++) {
             if (batch.getFills().mayBeOld(index)
-                    && recorder.getRecentFills().findPosition(batch, index) == RecentFills.NO_POSITION) {
+                    && context.recorder().getRecentFills().findPosition(batch, index) == RecentFills.NO_POSITION) {
                 return true;
             }
         }
-        return !batch.hasOnlyFills(commandIndex);
+        return !batch.hasOnlyFills(commandIndex) && !context.isNewAmendment(batch, commandIndex);
+    }
+
+    /** Returns true if {@code amendment} seems to need no record but its original, which it has or {@link #readOriginals} reads. */
+    private boolean tryPreloadFirstAmendment(@Nullable PreparedAmendment amendment) {
+        if (amendment == null || !context.isFirstAmendment(amendment)) {
+            return false;
+        }
+        if (amendment.getOriginal() != null) {
+            return hasEffects(amendment);
+        }
+        if (context.history().mayContain(amendment.getOriginalHash())) {
+            unreadAmendments.add(amendment);
+        }
+        return true;
+    }
+
+    /** Has reader threads find and plan {@link #unreadAmendments}, and adds their tasks to {@code reads}. */
+    private void readOriginals(List<CompletableFuture<?>> reads) {
+        FillHistory history = context.history();
+        ReferenceView reference = context.book().getReference();
+        // The sequencer is between two commands.
+        long maxPosition = context.getPosition();
+        for (int start = 0; start < unreadAmendments.size(); start += LOOKUPS_PER_TASK) {
+            List<PreparedAmendment> amendments = List.copyOf(
+                    unreadAmendments.subList(start, Math.min(start + LOOKUPS_PER_TASK, unreadAmendments.size())));
+            reads.add(history.submitRead(() -> {
+                        KeyProber prober = history.createProber();
+                        FirstAmendmentPlanner planner = new FirstAmendmentPlanner();
+                        amendments.forEach(amendment -> amendment.loadOriginal(prober, maxPosition, 1, planner, reference));
+                        return amendments.stream().filter(amendment -> !hasEffects(amendment)).toList();
+                    })
+                    .thenCompose(this::preloadDeclined));
+        }
+    }
+
+    private CompletableFuture<Void> preloadDeclined(List<PreparedAmendment> amendments) {
+        return amendments.isEmpty()
+                ? COMPLETED
+                : CompletableFuture.allOf(amendments.stream()
+                        .map(amendment -> preloadChain(amendment.getAmendment().originalId(), true))
+                        .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private static boolean hasEffects(PreparedAmendment amendment) {
+        PreparedAmendment.Original original = amendment.getOriginal();
+        return original != null && original.effects() != null;
     }
 
     PreloadedRecords getRecords() {
