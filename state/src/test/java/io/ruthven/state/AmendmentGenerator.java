@@ -32,7 +32,7 @@ final class AmendmentGenerator {
     private final SplittableRandom random;
     private final boolean hasExtremeAmounts;
     private final List<Trade> trades = new ArrayList<>();
-    private final List<FillId> backOfficeIds = new ArrayList<>();
+    private FillId lastBackOfficeId = Commands.createBackOfficeId("none");
     private int idCount;
     private int day;
 
@@ -51,8 +51,7 @@ final class AmendmentGenerator {
                 List.of(new OpeningPosition(
                         createBackOfficeId(), selectAccount(), instrumentId, BigDecimal.TEN, BigDecimal.ONE, "opening"));
             case 4 ->
-                List.of(new Reversal(
-                        createBackOfficeId(), backOfficeIds.get(Math.max(0, backOfficeIds.size() - 2)), "error"));
+                List.of(new Reversal(Commands.createBackOfficeId(day + 1, "r" + idCount++), lastBackOfficeId, "error"));
             case 5 ->
                 List.of(
                         Commands.createPin(++day, "eod-" + day, false, true),
@@ -106,8 +105,8 @@ final class AmendmentGenerator {
     }
 
     private FillId createBackOfficeId() {
-        backOfficeIds.add(Commands.createBackOfficeId(day + random.nextInt(2), "b" + idCount++));
-        return backOfficeIds.get(backOfficeIds.size() - 1);
+        lastBackOfficeId = Commands.createBackOfficeId(day + random.nextInt(2), "b" + idCount++);
+        return lastBackOfficeId;
     }
 
     private Execution generateExecution() {
