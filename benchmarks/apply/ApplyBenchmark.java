@@ -64,6 +64,7 @@ public final class ApplyBenchmark {
     private final long[] counters = new long[30];
     private final Fill[] unamendedFills = new Fill[100_000];
     private long fillCount;
+    private int openingCount;
 
     private enum Traffic {
         FILL(4_000_000),
@@ -105,6 +106,10 @@ public final class ApplyBenchmark {
     }
 
     public static void main(String[] arguments) throws Exception {
+        Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
+            failure.printStackTrace();
+            System.exit(1);
+        });
         ApplyBenchmark benchmark = new ApplyBenchmark(Path.of(arguments[0]));
         for (String traffic : System.getProperty("traffic", "FILL,COUNTER_FILL,GROUP_OF_TWO,CANCEL,CORRECTION,MIXED,OPENING_POSITION,SPLIT")
                 .split(",")) {
@@ -214,10 +219,12 @@ public final class ApplyBenchmark {
     }
 
     private Command createOpeningPosition() {
+        int accountId = 1 + openingCount % ACCOUNT_COUNT;
+        int instrumentId = 1 + (accountId * 7 + openingCount / ACCOUNT_COUNT * 131) % INSTRUMENT_COUNT;
         return new OpeningPosition(
-                FillId.ofBackOffice(LocalDate.ofEpochDay(EPOCH_DAY), "opening-" + fillCount++),
-                1 + random.nextInt(ACCOUNT_COUNT),
-                1 + random.nextInt(INSTRUMENT_COUNT),
+                FillId.ofBackOffice(LocalDate.ofEpochDay(EPOCH_DAY), "opening-" + openingCount++),
+                accountId,
+                instrumentId,
                 BigDecimal.valueOf(drawSkewed(5000)),
                 BigDecimal.valueOf(-random.nextInt(1_000_000), 2),
                 "first load");
