@@ -1,5 +1,7 @@
 package io.ruthven.cli.bench;
 
+import io.ruthven.loadgen.traffic.Traffic;
+import io.ruthven.loadgen.workload.AmendmentMix;
 import io.ruthven.cli.framework.ClientOptions;
 import io.ruthven.cli.framework.UsageException;
 import io.ruthven.cli.local.LocalCluster;
@@ -62,6 +64,18 @@ public final class BenchCommand extends BenchmarkCommand {
             description = "Consumers in this process that divide the slices of a sharded cluster (default: 1).")
     private int workerCount = 1;
 
+    @Option(
+            names = "--amendments",
+            paramLabel = "PERCENT",
+            description = "The share of cancels and corrections in --rate, up to 33 (default: 0).")
+    private int amendmentPercent;
+
+    @Option(
+            names = "--amended-fills",
+            paramLabel = "recent|any",
+            description = "Whether they amend recent fills or any earlier ones (default: recent).")
+    private AmendmentMix.OriginalAge originalAge = AmendmentMix.OriginalAge.RECENT;
+
     @Mixin
     private ClientOptions clientOptions;
 
@@ -70,6 +84,7 @@ public final class BenchCommand extends BenchmarkCommand {
         checkOptions();
         JobSettings settings =
                 jobOptions.createSettings(partitionNumber - 1, Duration.ZERO, clientOptions.getTimeout());
+        checkAmendments(settings);
         pretouchHeap(settings);
         if (clientOptions.hasConfigFile()) {
             Path configFile = clientOptions.getConfigFile();
@@ -96,6 +111,16 @@ public final class BenchCommand extends BenchmarkCommand {
         if (clientOptions.hasConfigFile() && clusterOptions.hasOverrides()) {
             throw new UsageException(
                     "--replicas, --shards, --slices, --tls, --set and --jvm-option describe a temporary cluster; they exclude --config");
+        }
+    }
+
+    private void checkAmendments(JobSettings settings) {
+        if (amendmentPercent < 0 || amendmentPercent > AmendmentMix.MAX_PERCENT) {
+            throw new UsageException(
+                    "--amendments is %d; expected 0 to %d".formatted(amendmentPercent, AmendmentMix.MAX_PERCENT));
+        }
+        if (amendmentPercent > 0 && (settings.traffic() == Traffic.BURSTY || settings.idFormat() == IdFormat.MIXED)) {
+            throw new UsageException("--amendments excludes --traffic bursty and --ids mixed");
         }
     }
 
@@ -128,7 +153,7 @@ public final class BenchCommand extends BenchmarkCommand {
                         ClusterConfig.load(configFile), ClientSettings.DEFAULT.withTimeout(settings.timeout()));
         LocalClusterReplicas replicas = cluster == null ? null : new LocalClusterReplicas(cluster);
         try (RuthvenTarget target = new RuthvenTarget(client, replicas, consumers);
-                MainJob job = new MainJob(target, settings, this::printMessage)) {
+                MainJob job = new MainJob(target, settings, new AmendmentMix(amendmentPercent, originalAge), this::printMessage)) {
             loadData(job, target);
             if (usesLiveBook) {
                 target.startLiveBook();

@@ -75,10 +75,21 @@ class BenchCommandTest {
         assertThat(json.get("cuts").get(0).get("worker_ms").size()).isEqualTo(3);
     }
 
+    @Test
+    void verifiesCancelsAndCorrections() {
+        CommandResult result = CommandResult.runCommand(createArguments(
+                "--amendments", "30", "--amended-fills", "any", "--fills", "30000", "--directory", directory.toString()));
+
+        assertThat(result.exitStatus()).as(result.err()).isZero();
+        assertThat(result.getJson().get("verified").asBoolean()).isTrue();
+    }
+
     @ParameterizedTest
     @CsvSource({
         "--rate 0, rate is 0",
         "--rows 0, rows=0",
+        "--amendments 34, expected 0 to 33",
+        "--amendments 2 --traffic bursty, --amendments excludes",
         "--gateways 5000, gateways is 5000",
         "--duration 0, duration in ms is 0",
         "--partitions 2, requires --config",

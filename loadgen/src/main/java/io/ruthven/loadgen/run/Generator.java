@@ -8,6 +8,7 @@ import io.ruthven.loadgen.traffic.GatewayGroup;
 import io.ruthven.loadgen.traffic.GatewayPoller;
 import io.ruthven.loadgen.traffic.Traffic;
 import io.ruthven.loadgen.verify.Verifier;
+import io.ruthven.loadgen.workload.AmendmentMix;
 import io.ruthven.loadgen.workload.Book;
 import io.ruthven.loadgen.workload.FillSource;
 import io.ruthven.loadgen.workload.IdFormat;
@@ -78,8 +79,12 @@ public final class Generator implements AutoCloseable {
     }
 
     public GatewayGroup addGateways(int count, LocalDate tradeDate, KeyPattern keyPattern, IdFormat idFormat) {
+        return addGateways(count, tradeDate, keyPattern, idFormat, AmendmentMix.NONE);
+    }
+
+    GatewayGroup addGateways(int count, LocalDate tradeDate, KeyPattern keyPattern, IdFormat idFormat, AmendmentMix amendments) {
         return addGateways(Stream.generate(
-                        () -> new FillSource(book, tradeDate, allocateSourceIds(idFormat), keyPattern, idFormat))
+                        () -> new FillSource(book, tradeDate, allocateSourceIds(idFormat), keyPattern, idFormat, amendments))
                 .limit(count)
                 .toList());
     }

@@ -1,5 +1,7 @@
 package io.ruthven.loadgen.run;
 
+import io.ruthven.loadgen.workload.Book;
+import io.ruthven.loadgen.workload.AmendmentMix;
 import io.ruthven.loadgen.measure.CpuMeter;
 import io.ruthven.loadgen.measure.Interval;
 import io.ruthven.loadgen.measure.Latency;
@@ -44,13 +46,18 @@ public final class MainJob implements AutoCloseable {
 
     /** {@code progress} receives one line of text at a time, from any thread. */
     public MainJob(Target target, JobSettings settings, Consumer<String> progress) {
+        this(target, settings, AmendmentMix.NONE, progress);
+    }
+
+    /** {@code amendments} requires a target that accepts them, and gateways with one source each that send no copies. */
+    public MainJob(Target target, JobSettings settings, AmendmentMix amendments, Consumer<String> progress) {
         this.target = target;
         this.settings = settings;
         this.progress = progress;
         generator = new Generator(target, settings);
         supervisor = generator.getSupervisor();
         riskClient = new RiskClient(target, generator.getVerifier());
-        gateways = generator.addGateways(settings.gatewayCount(), KeyPattern.ZIPF, settings.idFormat());
+        gateways = generator.addGateways(settings.gatewayCount(), Book.TRADE_DATE, KeyPattern.ZIPF, settings.idFormat(), amendments);
         supervisor.startTask("progress", this::reportProgressPeriodically);
     }
 

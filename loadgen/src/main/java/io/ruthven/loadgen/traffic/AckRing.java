@@ -17,7 +17,10 @@ public final class AckRing {
     /** The row of a new fill, or the complement of: the original's sequence number, then one bit for a copy. */
     private static final int ROW = 4;
 
-    private static final int FIELD_COUNT = 5;
+    /** Of the fill that an amendment replaces, or 0. */
+    private static final int REMOVED_QUANTITY_AND_PRICE = 5;
+
+    private static final int FIELD_COUNT = 6;
 
     private static final int HAS_RESULT_FLAG = 1;
     private static final int DUPLICATE_FLAG = 2;
@@ -50,10 +53,15 @@ public final class AckRing {
         int offset = getOffset(sequence);
         slots[offset + SCHEDULED_NS] = scheduledNs;
         slots[offset + RESULT] = 0;
-        slots[offset + QUANTITY_AND_PRICE] = (fill.getQuantity() << Integer.SIZE) | Math.toIntExact(fill.getPrice());
+        slots[offset + QUANTITY_AND_PRICE] = packAmounts(fill.getQuantity(), fill.getPrice());
+        slots[offset + REMOVED_QUANTITY_AND_PRICE] = packAmounts(fill.getRemovedQuantity(), fill.getRemovedPrice());
         slots[offset + ROW] =
                 fill.isRepeat() ? ~(fill.getOriginalSequence() << 1 | (fill.isCopy() ? 1 : 0)) : fill.getRow();
         submittedCount.setRelease(sequence + 1);
+    }
+
+    private static long packAmounts(long quantity, long price) {
+        return (quantity << Integer.SIZE) | Math.toIntExact(price);
     }
 
     void cancelSubmission(long sequence) {
@@ -130,6 +138,14 @@ public final class AckRing {
 
     public int getPrice(long sequence) {
         return (int) slots[getOffset(sequence) + QUANTITY_AND_PRICE];
+    }
+
+    public int getRemovedQuantity(long sequence) {
+        return (int) (slots[getOffset(sequence) + REMOVED_QUANTITY_AND_PRICE] >> Integer.SIZE);
+    }
+
+    public int getRemovedPrice(long sequence) {
+        return (int) slots[getOffset(sequence) + REMOVED_QUANTITY_AND_PRICE];
     }
 
     public long getScheduledNs(long sequence) {

@@ -51,7 +51,7 @@ final class AckChecker {
                 checkRetry(sequence);
             } else {
                 checkNewFill(sequence, buffer);
-                observer.onFill(ring.getPosition(sequence), ring.getScheduledNs(sequence), ring.getQuantity(sequence));
+                observer.onFill(ring.getPosition(sequence), ring.getScheduledNs(sequence), (long) ring.getQuantity(sequence) - ring.getRemovedQuantity(sequence));
             }
             long scheduledNs = ring.getScheduledNs(sequence);
             long ackNs = ring.getAcknowledgedNs(sequence);
@@ -67,7 +67,7 @@ final class AckChecker {
     /** A new fill may be a duplicate of its own first attempt after a failover, so only its position is decisive. */
     private void checkNewFill(long sequence, ReorderBuffer buffer) {
         long position = ring.getPosition(sequence);
-        if (!buffer.addFill(position, ring.getRow(sequence), ring.getQuantity(sequence), ring.getPrice(sequence))) {
+        if (!buffer.addFill(position, ring, sequence)) {
             throw createMismatch(sequence, "an unused position above " + buffer.getAppliedPosition());
         }
         positions.appendPosition(position);

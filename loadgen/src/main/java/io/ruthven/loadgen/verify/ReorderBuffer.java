@@ -1,5 +1,7 @@
 package io.ruthven.loadgen.verify;
 
+import io.ruthven.loadgen.traffic.AckRing;
+
 /** Sorts acknowledged fills into log order: a growing ring with one slot for each position above the model's. */
 final class ReorderBuffer {
     private static final int INITIAL_CAPACITY = 1 << 16;
@@ -8,12 +10,14 @@ final class ReorderBuffer {
     private static final int ROW = 0;
     private static final int QUANTITY = 1;
     private static final int PRICE = 2;
-    private static final int FIELD_COUNT = 3;
+    private static final int REMOVED_QUANTITY = 3;
+    private static final int REMOVED_PRICE = 4;
+    private static final int FIELD_COUNT = 5;
 
     private final ReferenceModel model;
     private int capacity = INITIAL_CAPACITY;
 
-    /** A slot is empty if its quantity is zero. Positions of commands other than fills stay empty. */
+    /** A slot is empty if both its quantities are zero. Positions of commands other than fills stay empty. */
     private int[] slots = new int[capacity * FIELD_COUNT];
 
     private long appliedPosition;
@@ -37,17 +41,19 @@ final class ReorderBuffer {
     }
 
     /** Returns false, and adds nothing, if another fill has {@code position} or the model has passed it. */
-    boolean addFill(long position, int row, int quantity, int price) {
+    boolean addFill(long position, AckRing ring, long sequence) {
         while (position - appliedPosition > capacity) {
             doubleCapacity(position);
         }
         int offset = getOffset(position, capacity);
-        if (position <= appliedPosition || slots[offset + QUANTITY] != 0) {
+        if (position <= appliedPosition || hasFill(offset)) {
             return false;
         }
-        slots[offset + ROW] = row;
-        slots[offset + QUANTITY] = quantity;
-        slots[offset + PRICE] = price;
+        slots[offset + ROW] = ring.getRow(sequence);
+        slots[offset + QUANTITY] = ring.getQuantity(sequence);
+        slots[offset + PRICE] = ring.getPrice(sequence);
+        slots[offset + REMOVED_QUANTITY] = ring.getRemovedQuantity(sequence);
+        slots[offset + REMOVED_PRICE] = ring.getRemovedPrice(sequence);
         highestPosition = Math.max(highestPosition, position);
         fillCount++;
         return true;
@@ -72,7 +78,15 @@ final class ReorderBuffer {
                 model.applyFill(slots[offset + ROW], slots[offset + QUANTITY], slots[offset + PRICE]);
                 slots[offset + QUANTITY] = 0;
             }
+            if (slots[offset + REMOVED_QUANTITY] != 0) {
+                model.applyFill(slots[offset + ROW], -slots[offset + REMOVED_QUANTITY], slots[offset + REMOVED_PRICE]);
+                slots[offset + REMOVED_QUANTITY] = 0;
+            }
         }
+    }
+
+    private boolean hasFill(int offset) {
+        return (slots[offset + QUANTITY] | slots[offset + REMOVED_QUANTITY]) != 0;
     }
 
     private void doubleCapacity(long newPosition) {

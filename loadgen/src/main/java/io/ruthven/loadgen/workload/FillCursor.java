@@ -1,6 +1,6 @@
 package io.ruthven.loadgen.workload;
 
-/** A flyweight that computes any fill of a source from its sequence number, without allocation or history. */
+/** A flyweight that computes any fill or amendment of a source from its sequence number, without allocation or history. */
 public final class FillCursor {
     private static final int FILLS_PER_RETRY = 100;
     private static final int FILLS_PER_NEW_ROW = 5_000;
@@ -22,6 +22,9 @@ public final class FillCursor {
     private int instrumentIndex;
     private long quantity;
     private long price;
+    private long amendedSequence = AmendmentMix.NO_ORIGINAL;
+    private long removedQuantity;
+    private long removedPrice;
 
     public FillCursor(FillSource source) {
         this(source, false);
@@ -44,17 +47,39 @@ public final class FillCursor {
         boolean isOpening = source.keyPattern() == KeyPattern.OPENING_BALANCES;
         originalSequence = isOpening ? sequence : findOriginal(sequence);
         isRepeat = isCopy || originalSequence != sequence;
-        row = chooseRow(RandomBits.getLong(seed + 1, originalSequence));
+        amendedSequence = findAmendedSequence();
+        row = chooseRow(RandomBits.getLong(seed + 1, isAmendment() ? amendedSequence : originalSequence));
         instrumentIndex = book.getInstrumentIndex(row);
-        AssetClass assetClass = AssetClass.fromInstrumentIndex(instrumentIndex);
+        removedQuantity = 0;
+        removedPrice = 0;
+        if (isAmendment()) {
+            chooseAmounts(amendedSequence, false);
+            removedQuantity = quantity;
+            removedPrice = price;
+        }
+        chooseAmounts(originalSequence, isOpening);
+        if (isAmendment() && RandomBits.getLong(seed + 6, originalSequence) < 0) {
+            quantity = 0;
+        }
+    }
 
-        long quantityBits = RandomBits.getLong(seed + 2, originalSequence);
+    /** The amendment of a retry's sequence number becomes a fill, so that no fill is amended twice. */
+    private long findAmendedSequence() {
+        long sequence = source.amendments().findAmendedSequence(seed + 5, originalSequence);
+        return sequence == AmendmentMix.NO_ORIGINAL || findOriginal(sequence) == sequence
+                ? sequence
+                : AmendmentMix.NO_ORIGINAL;
+    }
+
+    private void chooseAmounts(long sequence, boolean isOpening) {
+        AssetClass assetClass = AssetClass.fromInstrumentIndex(instrumentIndex);
+        long quantityBits = RandomBits.getLong(seed + 2, sequence);
         long size = isOpening
                 ? RandomBits.scaleLogUniform(quantityBits, 1, assetClass.maxOpeningQuantity)
                 : chooseTradeSize(quantityBits, assetClass);
         quantity = size * (1 - 2 * (quantityBits & 1));
 
-        long priceBits = RandomBits.getLong(seed + 3, originalSequence);
+        long priceBits = RandomBits.getLong(seed + 3, sequence);
         price = choosePrice(priceBits, assetClass, isOpening ? OPENING_PRICE_RANGE_SHIFT : PRICE_RANGE_SHIFT);
     }
 
@@ -140,6 +165,26 @@ public final class FillCursor {
         return book.getInstrumentId(instrumentIndex);
     }
 
+    /** Returns whether this is a cancel or a correction, which has the row of its fill. */
+    public boolean isAmendment() {
+        return amendedSequence != AmendmentMix.NO_ORIGINAL;
+    }
+
+    /** Returns the quantity of the amended fill, or 0 unless {@link #isAmendment}. */
+    public long getRemovedQuantity() {
+        return removedQuantity;
+    }
+
+    public long getRemovedPrice() {
+        return removedPrice;
+    }
+
+    /** Does {@link #writeId} for the amended fill. */
+    public int writeAmendedId(byte[] target) {
+        return source.idFormat().writeId(seed + 4, amendedSequence, target);
+    }
+
+    /** Returns 0 for a cancel. */
     public long getQuantity() {
         return quantity;
     }
