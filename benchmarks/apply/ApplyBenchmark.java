@@ -111,7 +111,8 @@ public final class ApplyBenchmark {
             System.exit(1);
         });
         ApplyBenchmark benchmark = new ApplyBenchmark(Path.of(arguments[0]));
-        for (String traffic : System.getProperty("traffic", "FILL,COUNTER_FILL,GROUP_OF_TWO,CANCEL,CORRECTION,MIXED,OPENING_POSITION,SPLIT")
+        for (String traffic : System.getProperty(
+                        "traffic", "FILL,COUNTER_FILL,GROUP_OF_TWO,CANCEL,CORRECTION,MIXED,OPENING_POSITION,SPLIT")
                 .split(",")) {
             if (traffic.equals("SPLIT")) {
                 benchmark.measureSplits();
@@ -192,7 +193,8 @@ public final class ApplyBenchmark {
             switch (traffic) {
                 case FILL, COUNTER_FILL -> encodeFill(commands, traffic);
                 case GROUP_OF_TWO -> Group.of(createFill(), createFill()).encode(commands);
-                case CANCEL, CORRECTION -> createAmendment(traffic, applyNewFill()).encode(commands);
+                case CANCEL, CORRECTION ->
+                    createAmendment(traffic, applyNewFill()).encode(commands);
                 case MIXED -> encodeMixedCommand();
                 case OPENING_POSITION -> createOpeningPosition().encode(commands);
             }

@@ -1,6 +1,5 @@
 package io.ruthven.state;
 
-import io.ruthven.state.booking.trade.FirstAmendmentPlanner;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.BackOfficeBooking;
 import io.ruthven.protocol.command.Booking;
@@ -24,6 +23,7 @@ import io.ruthven.protocol.slice.SliceMap;
 import io.ruthven.rows.cut.CutSource;
 import io.ruthven.rows.position.PositionStore;
 import io.ruthven.state.booking.Ledger;
+import io.ruthven.state.booking.trade.StatelessRules;
 import io.ruthven.state.catalog.CatalogReads;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.CheckpointCatalog;
@@ -146,7 +146,8 @@ public final class StateMachine {
 
     /** Returns a resolver through which another thread takes work from {@link #findDuplicates} and {@link #applyBatch}. */
     public FillResolver createResolver() {
-        return new FillResolver(history, () -> state.getLedger().getReference(), new FirstAmendmentPlanner(), completedPosition::getAcquire);
+        return new FillResolver(
+                history, () -> state.getLedger().getReference(), new StatelessRules(), completedPosition::getAcquire);
     }
 
     /** Returns a finder through which another thread answers most retries before {@link #findDuplicates}. */
@@ -426,7 +427,7 @@ public final class StateMachine {
         log.advancePosition(1);
         if (!state.getLedger().tryApplyCopy(batch, index, principal)
                 && !state.getLedger().tryApplyFills(batch, index)
-                && !state.getLedger().tryApplyAmendment(batch, index, principal)) {
+                && !state.getLedger().tryApplyPrepared(batch, index, principal)) {
             applyDecodedCommand(batch, index, principal);
         }
     }

@@ -27,8 +27,11 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 
-/** Generates mostly fills and their first amendments, and rarely each event that needs the general rules. */
+/** Generates mostly fills, their first amendments and opening positions, and rarely each event that needs the general rules. */
 final class AmendmentGenerator {
+    /** The accounts from 1 to this ID must be defined, and the next must not. */
+    static final int ACCOUNT_COUNT = 30;
+
     private final SplittableRandom random;
     private final boolean hasExtremeAmounts;
     private final List<Trade> trades = new ArrayList<>();
@@ -47,9 +50,14 @@ final class AmendmentGenerator {
         return switch (trades.isEmpty() ? -1 : random.nextInt(250)) {
             case 0 -> List.of(new Split(createBackOfficeId(), instrumentId, 2, 1, "split"));
             case 1 -> List.of(new Expiry(createBackOfficeId(), instrumentId, BigDecimal.ONE, "expiry"));
-            case 2, 3 ->
+            case 2, 3, 24, 25, 26, 27, 28, 29 ->
                 List.of(new OpeningPosition(
-                        createBackOfficeId(), selectAccount(), instrumentId, BigDecimal.TEN, BigDecimal.ONE, "opening"));
+                        createBackOfficeId(),
+                        selectAccount(),
+                        instrumentId,
+                        generateAmount(),
+                        generateAmount(),
+                        "opening"));
             case 4 ->
                 List.of(new Reversal(Commands.createBackOfficeId(day + 1, "r" + idCount++), lastBackOfficeId, "error"));
             case 5 ->
@@ -83,7 +91,8 @@ final class AmendmentGenerator {
     }
 
     private Trade generateAmendment(Trade original) {
-        Execution contents = original instanceof Fill fill && random.nextInt(5) > 0 ? fill.execution() : generateExecution();
+        Execution contents =
+                original instanceof Fill fill && random.nextInt(5) > 0 ? fill.execution() : generateExecution();
         return switch (random.nextInt(10)) {
             case 0, 1 -> new Cancel(createId(), original.id());
             case 2 -> new Cancel(createId(), original.id(), contents.accountId(), contents.instrumentId(), true);
@@ -110,17 +119,20 @@ final class AmendmentGenerator {
     }
 
     private Execution generateExecution() {
-        return new Execution(selectAccount(), selectInstrument(), generateAmount(), generateAmount(), random.nextInt(2));
+        return new Execution(
+                selectAccount(), selectInstrument(), generateAmount(), generateAmount(), random.nextInt(2));
     }
 
     private int selectAccount() {
-        return random.nextInt(50) == 0 ? 999 : Commands.ACCOUNT_IDS.get(random.nextInt(Commands.ACCOUNT_IDS.size()));
+        return random.nextBoolean() ? 1 : 1 + random.nextInt(ACCOUNT_COUNT + 1);
     }
 
     private int selectInstrument() {
         return random.nextInt(30) == 0
                 ? 9
-                : Commands.INSTRUMENTS.get(random.nextInt(Commands.INSTRUMENTS.size())).id();
+                : Commands.INSTRUMENTS
+                        .get(random.nextInt(Commands.INSTRUMENTS.size()))
+                        .id();
     }
 
     private BigDecimal generateAmount() {

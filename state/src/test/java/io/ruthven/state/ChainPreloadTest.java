@@ -5,7 +5,6 @@ import static io.ruthven.state.Commands.createCorrection;
 import static io.ruthven.state.Commands.createFill;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Adjustment;
 import io.ruthven.protocol.command.Cancel;
@@ -17,6 +16,7 @@ import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Reversal;
+import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.prepare.PreparedBatch;

@@ -1,7 +1,5 @@
 package io.ruthven.cli.bench;
 
-import io.ruthven.loadgen.traffic.Traffic;
-import io.ruthven.loadgen.workload.AmendmentMix;
 import io.ruthven.cli.framework.ClientOptions;
 import io.ruthven.cli.framework.UsageException;
 import io.ruthven.cli.local.LocalCluster;
@@ -19,6 +17,8 @@ import io.ruthven.loadgen.scenario.RecoveryScenarios;
 import io.ruthven.loadgen.scenario.RetentionScenarios;
 import io.ruthven.loadgen.scenario.ThroughputScenarios;
 import io.ruthven.loadgen.scenario.TrafficScenarios;
+import io.ruthven.loadgen.traffic.Traffic;
+import io.ruthven.loadgen.workload.AmendmentMix;
 import io.ruthven.loadgen.workload.IdFormat;
 import io.ruthven.loadgen.workload.KeyPattern;
 import java.io.IOException;
@@ -153,7 +153,8 @@ public final class BenchCommand extends BenchmarkCommand {
                         ClusterConfig.load(configFile), ClientSettings.DEFAULT.withTimeout(settings.timeout()));
         LocalClusterReplicas replicas = cluster == null ? null : new LocalClusterReplicas(cluster);
         try (RuthvenTarget target = new RuthvenTarget(client, replicas, consumers);
-                MainJob job = new MainJob(target, settings, new AmendmentMix(amendmentPercent, originalAge), this::printMessage)) {
+                MainJob job = new MainJob(
+                        target, settings, new AmendmentMix(amendmentPercent, originalAge), this::printMessage)) {
             loadData(job, target);
             if (usesLiveBook) {
                 target.startLiveBook();

@@ -78,7 +78,14 @@ class BenchCommandTest {
     @Test
     void verifiesCancelsAndCorrections() {
         CommandResult result = CommandResult.runCommand(createArguments(
-                "--amendments", "30", "--amended-fills", "any", "--fills", "30000", "--directory", directory.toString()));
+                "--amendments",
+                "30",
+                "--amended-fills",
+                "any",
+                "--fills",
+                "30000",
+                "--directory",
+                directory.toString()));
 
         assertThat(result.exitStatus()).as(result.err()).isZero();
         assertThat(result.getJson().get("verified").asBoolean()).isTrue();

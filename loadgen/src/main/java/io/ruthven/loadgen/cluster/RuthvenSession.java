@@ -2,13 +2,6 @@ package io.ruthven.loadgen.cluster;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import java.time.LocalDate;
-import java.math.BigDecimal;
-import io.ruthven.protocol.command.FillId;
-import io.ruthven.protocol.command.Execution;
-import io.ruthven.protocol.command.Correction;
-import io.ruthven.protocol.command.Cancel;
-import io.ruthven.protocol.command.Amendment;
 import io.ruthven.client.ResultListener;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.loadgen.traffic.FillSession;
@@ -16,9 +9,16 @@ import io.ruthven.loadgen.workload.Book;
 import io.ruthven.loadgen.workload.FillCursor;
 import io.ruthven.loadgen.workload.IdFormat;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Amendment;
+import io.ruthven.protocol.command.Cancel;
+import io.ruthven.protocol.command.Correction;
+import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.FillEncoder;
+import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Status;
+import java.math.BigDecimal;
+import java.time.LocalDate;
 import java.time.LocalTime;
 import java.util.concurrent.TimeUnit;
 
@@ -45,7 +45,8 @@ final class RuthvenSession implements FillSession, ResultListener {
     public boolean offerFill(long sequence, FillCursor fill) {
         id.length = fill.writeId(id.bytes);
         writer.clear();
-        long timeMicros = fill.getEpochDay() * MICROS_PER_DAY + OPEN_MICROS + fill.getOriginalSequence() * MICROS_PER_FILL;
+        long timeMicros =
+                fill.getEpochDay() * MICROS_PER_DAY + OPEN_MICROS + fill.getOriginalSequence() * MICROS_PER_FILL;
         if (fill.isAmendment()) {
             createAmendment(fill, timeMicros).encode(writer);
         } else {
@@ -66,15 +67,30 @@ final class RuthvenSession implements FillSession, ResultListener {
         id.length = fill.writeAmendedId(id.bytes);
         FillId originalId = new FillId(tradeDate, fill.getSourceId(), id.toString());
         if (fill.getQuantity() == 0) {
-            return new Cancel(amendmentId, originalId, fill.getAccountId(), fill.getInstrumentId(), false, BigDecimal.valueOf(fill.getRemovedQuantity()));
+            return new Cancel(
+                    amendmentId,
+                    originalId,
+                    fill.getAccountId(),
+                    fill.getInstrumentId(),
+                    false,
+                    BigDecimal.valueOf(fill.getRemovedQuantity()));
         }
-        return new Correction(amendmentId, originalId, new Execution(fill.getAccountId(), fill.getInstrumentId(), BigDecimal.valueOf(fill.getQuantity()), BigDecimal.valueOf(fill.getPrice(), Book.PRICE_SCALE), timeMicros));
+        return new Correction(
+                amendmentId,
+                originalId,
+                new Execution(
+                        fill.getAccountId(),
+                        fill.getInstrumentId(),
+                        BigDecimal.valueOf(fill.getQuantity()),
+                        BigDecimal.valueOf(fill.getPrice(), Book.PRICE_SCALE),
+                        timeMicros));
     }
 
     @Override
     public void onResult(long sequence, Status status, Reason reason, long position) {
         boolean isRetryOfCancelledFill = status == Status.DUPLICATE && reason == Reason.CANCELLED;
-        if (((status == Status.APPLIED || status == Status.DUPLICATE) && reason == Reason.NONE) || isRetryOfCancelledFill) {
+        if (((status == Status.APPLIED || status == Status.DUPLICATE) && reason == Reason.NONE)
+                || isRetryOfCancelledFill) {
             listener.onAcknowledged(sequence, status == Status.DUPLICATE, position);
         } else {
             listener.onFailed(sequence, status.getLabel() + " (" + reason.getLabel() + ")");

@@ -82,9 +82,10 @@ public final class Generator implements AutoCloseable {
         return addGateways(count, tradeDate, keyPattern, idFormat, AmendmentMix.NONE);
     }
 
-    GatewayGroup addGateways(int count, LocalDate tradeDate, KeyPattern keyPattern, IdFormat idFormat, AmendmentMix amendments) {
-        return addGateways(Stream.generate(
-                        () -> new FillSource(book, tradeDate, allocateSourceIds(idFormat), keyPattern, idFormat, amendments))
+    GatewayGroup addGateways(
+            int count, LocalDate tradeDate, KeyPattern keyPattern, IdFormat idFormat, AmendmentMix amendments) {
+        return addGateways(Stream.generate(() ->
+                        new FillSource(book, tradeDate, allocateSourceIds(idFormat), keyPattern, idFormat, amendments))
                 .limit(count)
                 .toList());
     }

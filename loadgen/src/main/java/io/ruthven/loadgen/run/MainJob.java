@@ -1,7 +1,5 @@
 package io.ruthven.loadgen.run;
 
-import io.ruthven.loadgen.workload.Book;
-import io.ruthven.loadgen.workload.AmendmentMix;
 import io.ruthven.loadgen.measure.CpuMeter;
 import io.ruthven.loadgen.measure.Interval;
 import io.ruthven.loadgen.measure.Latency;
@@ -9,6 +7,8 @@ import io.ruthven.loadgen.measure.Timeline;
 import io.ruthven.loadgen.report.BenchmarkResults;
 import io.ruthven.loadgen.report.ChartData;
 import io.ruthven.loadgen.traffic.GatewayGroup;
+import io.ruthven.loadgen.workload.AmendmentMix;
+import io.ruthven.loadgen.workload.Book;
 import io.ruthven.loadgen.workload.IdFormat;
 import io.ruthven.loadgen.workload.KeyPattern;
 import java.math.BigDecimal;
@@ -57,7 +57,8 @@ public final class MainJob implements AutoCloseable {
         generator = new Generator(target, settings);
         supervisor = generator.getSupervisor();
         riskClient = new RiskClient(target, generator.getVerifier());
-        gateways = generator.addGateways(settings.gatewayCount(), Book.TRADE_DATE, KeyPattern.ZIPF, settings.idFormat(), amendments);
+        gateways = generator.addGateways(
+                settings.gatewayCount(), Book.TRADE_DATE, KeyPattern.ZIPF, settings.idFormat(), amendments);
         supervisor.startTask("progress", this::reportProgressPeriodically);
     }
 

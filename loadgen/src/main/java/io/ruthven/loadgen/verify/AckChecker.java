@@ -51,7 +51,10 @@ final class AckChecker {
                 checkRetry(sequence);
             } else {
                 checkNewFill(sequence, buffer);
-                observer.onFill(ring.getPosition(sequence), ring.getScheduledNs(sequence), (long) ring.getQuantity(sequence) - ring.getRemovedQuantity(sequence));
+                observer.onFill(
+                        ring.getPosition(sequence),
+                        ring.getScheduledNs(sequence),
+                        (long) ring.getQuantity(sequence) - ring.getRemovedQuantity(sequence));
             }
             long scheduledNs = ring.getScheduledNs(sequence);
             long ackNs = ring.getAcknowledgedNs(sequence);

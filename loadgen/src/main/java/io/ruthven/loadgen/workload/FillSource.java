@@ -7,7 +7,8 @@ import java.time.LocalDate;
  *
  * @param id the source in each fill's identity
  */
-public record FillSource(Book book, LocalDate tradeDate, int id, KeyPattern keyPattern, IdFormat idFormat, AmendmentMix amendments) {
+public record FillSource(
+        Book book, LocalDate tradeDate, int id, KeyPattern keyPattern, IdFormat idFormat, AmendmentMix amendments) {
     public FillSource(Book book, LocalDate tradeDate, int id, KeyPattern keyPattern, IdFormat idFormat) {
         this(book, tradeDate, id, keyPattern, idFormat, AmendmentMix.NONE);
     }

@@ -28,7 +28,9 @@ class AmendmentMixTest {
 
             assertThat(amendments.cardinality()).isEqualTo(SEQUENCE_COUNT * percent / 100 - 512);
             assertThat(originals.cardinality()).as("percent %d", percent).isEqualTo(amendments.cardinality());
-            assertThat(originals.intersects(amendments)).as("percent %d", percent).isFalse();
+            assertThat(originals.intersects(amendments))
+                    .as("percent %d", percent)
+                    .isFalse();
             assertThat(laterOriginalCount).as("percent %d", percent).isZero();
         }
     }

@@ -158,6 +158,11 @@ public final class PositionStore {
         return getShard(accountId).queryNow(table -> table.findBalance(RowKey.pack(accountId, instrumentId)));
     }
 
+    /** Returns the {@link Balance#firstTradeDate} of a row, or {@link Integer#MAX_VALUE} if it does not exist. Rarely drains the shard. */
+    public int findFirstTradeDate(int accountId, int instrumentId) {
+        return getShard(accountId).findFirstTradeDate(RowKey.pack(accountId, instrumentId));
+    }
+
     /** Does {@link #addDelta} for each of {@code deltas}, in constant time. They must not change afterwards. */
     public void addDeltas(RowBatch deltas, int tradeDate) {
         for (Shard shard : shards) {

@@ -115,6 +115,31 @@ final class Shard {
     }
 
     /**
+     * Implements {@link PositionStore#findFirstTradeDate}. Comparing the key of a queued delta is far cheaper than
+     * applying it, so this applies only markers, and the deltas of a backlog that would make each call slow.
+     */
+    int findFirstTradeDate(long key) {
+        consumerLock.lock();
+        try {
+            if (!markers.isEmpty() || producedCount - consumedCount > 2L * batchSize) {
+                publishedCount = producedCount;
+                drainQueue(producedCount);
+            }
+            Balance balance = table.findBalance(key);
+            int firstTradeDate = balance == null ? Integer.MAX_VALUE : balance.firstTradeDate();
+            for (long sequence = consumedCount; sequence < producedCount; sequence++) {
+                int offset = getOffset(sequence);
+                if (ring[offset] == key) {
+                    firstTradeDate = Math.min(firstTradeDate, RowDates.getFirst(ring[offset + 1]));
+                }
+            }
+            return firstTradeDate;
+        } finally {
+            consumerLock.unlock();
+        }
+    }
+
+    /**
      * Drains the queue on the calling sequencer thread and does {@link PositionTable#copyRange}. Returns false
      * instead of waiting for a worker, running a marker, allocating a slab or copying more than {@code maxRowCount} rows.
      */

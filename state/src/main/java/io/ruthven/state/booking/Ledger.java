@@ -1,8 +1,5 @@
 package io.ruthven.state.booking;
 
-import io.ruthven.state.prepare.PreparedAmendment;
-import io.ruthven.state.booking.trade.FirstAmendmentPlanner;
-import io.ruthven.state.booking.fastpath.AmendmentFastPath;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.BackOfficeBooking;
 import io.ruthven.protocol.command.BookedAction;
@@ -34,11 +31,14 @@ import io.ruthven.state.booking.context.PendingFilter;
 import io.ruthven.state.booking.context.RecentFills;
 import io.ruthven.state.booking.context.RejectionException;
 import io.ruthven.state.booking.context.SourceCounters;
+import io.ruthven.state.booking.fastpath.AmendmentFastPath;
 import io.ruthven.state.booking.fastpath.FillFastPath;
+import io.ruthven.state.booking.fastpath.OpeningFastPath;
 import io.ruthven.state.booking.trade.AliasRules;
 import io.ruthven.state.booking.trade.AttemptOrder;
 import io.ruthven.state.booking.trade.ChainPreloader;
 import io.ruthven.state.booking.trade.DuplicateDetector;
+import io.ruthven.state.booking.trade.StatelessRules;
 import io.ruthven.state.booking.trade.TradeRules;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.ClosedDates;
@@ -48,7 +48,10 @@ import io.ruthven.state.history.PreloadedRecords;
 import io.ruthven.state.legacy.TradeDateRepair;
 import io.ruthven.state.legacy.Version2Units;
 import io.ruthven.state.prepare.FillList;
+import io.ruthven.state.prepare.PreparedAmendment;
 import io.ruthven.state.prepare.PreparedBatch;
+import io.ruthven.state.prepare.PreparedBooking;
+import io.ruthven.state.prepare.PreparedOpening;
 import io.ruthven.state.prepare.ReferenceView;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -65,6 +68,7 @@ public final class Ledger {
     private final Catalogs catalogs;
     private final FillFastPath fastPath;
     private final AmendmentFastPath amendmentFastPath;
+    private final OpeningFastPath openingFastPath;
     private final ActionRules actions;
     private final Version2Units version2Units;
     private final TradeDateRepair tradeDateRepair;
@@ -105,7 +109,8 @@ public final class Ledger {
         this.version2Units = new Version2Units(context);
         this.tradeDateRepair = new TradeDateRepair(context);
         this.fastPath = new FillFastPath(context);
-        this.amendmentFastPath = new AmendmentFastPath(context, new FirstAmendmentPlanner());
+        this.amendmentFastPath = new AmendmentFastPath(context, new StatelessRules());
+        this.openingFastPath = new OpeningFastPath(context);
     }
 
     /**
@@ -115,14 +120,16 @@ public final class Ledger {
      */
     public CompletableFuture<Void> findDuplicates(PreparedBatch batch) {
         rejectAmbiguousDefinitions(batch);
-        batch.prefetchAmendments();
+        batch.prefetchBookings();
         CompletableFuture<Void> repeats = DuplicateDetector.findDuplicates(context, batch);
-        return batch.hasOnlyFills() ? repeats : CompletableFuture.allOf(repeats, ChainPreloader.preloadChains(context, batch));
+        return batch.hasOnlyFills()
+                ? repeats
+                : CompletableFuture.allOf(repeats, ChainPreloader.preloadChains(context, batch));
     }
 
     /** Starts the disk reads that the amendments and reversals of a parsed batch need. The future completes on the sequencer. */
     public CompletableFuture<Void> preloadChains(PreparedBatch batch) {
-        batch.prefetchAmendments();
+        batch.prefetchBookings();
         return ChainPreloader.preloadChains(context, batch);
     }
 
@@ -140,7 +147,7 @@ public final class Ledger {
         }
         context.recorder().setPreloadedRecords(records);
         fastPath.prefetchBatch(batch);
-        batch.prefetchAmendments();
+        batch.prefetchBookings();
     }
 
     /**
@@ -156,10 +163,13 @@ public final class Ledger {
         return fastPath.tryApplyCommand(batch, index);
     }
 
-    /** Applies the command at {@code index} of a resolved batch if it is the first amendment of a fill and certainly succeeds. */
-    public boolean tryApplyAmendment(PreparedBatch batch, int index, String principal) {
-        PreparedAmendment amendment = batch.findAmendment(index);
-        if (amendment == null) {
+    /** Applies the command at {@code index} of a resolved batch if it is an opening position or a first amendment, and certainly succeeds. */
+    public boolean tryApplyPrepared(PreparedBatch batch, int index, String principal) {
+        PreparedBooking booking = batch.findBooking(index);
+        if (booking instanceof PreparedOpening opening) {
+            return openingFastPath.tryApplyOpening(opening, principal);
+        }
+        if (!(booking instanceof PreparedAmendment amendment)) {
             return false;
         }
         if (amendmentFastPath.tryApplyAmendment(amendment, principal)) {

@@ -20,7 +20,6 @@ import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.command.Transfer;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.RowChange;
-import io.ruthven.rows.position.Balance;
 import io.ruthven.state.booking.action.ActionRules;
 import io.ruthven.state.booking.action.BulkChanges;
 import io.ruthven.state.booking.action.CorporateActionPlan;
@@ -90,8 +89,9 @@ final class Transaction implements Booking.Visitor {
     public void visitOpeningPosition(OpeningPosition opening) {
         RowChange change = evaluateRowBooking(opening);
         int epochDay = opening.id().getEpochDay();
-        Balance balance = context.book().findBalance(opening.accountId(), opening.instrumentId());
-        rejectIf(balance != null && balance.firstTradeDate() < epochDay, Reason.ROW_HAS_BALANCE);
+        rejectIf(
+                context.hasBalanceBefore(opening.accountId(), opening.instrumentId(), epochDay),
+                Reason.ROW_HAS_BALANCE);
         rejectIf(mayHaveRetiredRow(opening), Reason.ROW_HAS_BALANCE);
         changes.addBooking(opening, List.of(change), epochDay - 1);
         if (!context.isVersion1()) {

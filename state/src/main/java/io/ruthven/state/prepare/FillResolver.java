@@ -1,16 +1,16 @@
 package io.ruthven.state.prepare;
 
-import java.util.function.LongSupplier;
 import io.ruthven.rows.collection.Prefetch;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.KeyFilter;
 import io.ruthven.state.history.KeyProber;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
  * The second stage of the pipeline. It hashes each fill's key, compares it with all but the newest keys, and looks up
  * the account and the instrument. For a long batch it also computes the {@link FillEffects}. {@link
- * AmendmentResolver} does the same for cancels and corrections. One thread uses an instance at a time,
+ * BookingResolver} does the same for amendments and opening positions. One thread uses an instance at a time,
  * while the sequencer goes on applying.
  *
  * <p>No finding becomes wrong later: a batch is resolved again after a retirement, the units of an instrument with
@@ -25,7 +25,7 @@ public final class FillResolver {
 
     private final FillHistory history;
     private final KeyProber prober;
-    private final AmendmentResolver amendmentResolver;
+    private final BookingResolver bookingResolver;
     private final Supplier<ReferenceView> currentReference;
 
     /** Indexed by the top bits of a hash: the {@link #batchNumber} in which such a hash occurred last. */
@@ -40,10 +40,14 @@ public final class FillResolver {
      * @param currentReference thread-safe; returns another view after the hash seed has changed
      * @param completedPosition thread-safe; returns a position up to which the history has every record
      */
-    public FillResolver(FillHistory history, Supplier<ReferenceView> currentReference, AmendmentPlanner planner, LongSupplier completedPosition) {
+    public FillResolver(
+            FillHistory history,
+            Supplier<ReferenceView> currentReference,
+            BookingPlanner planner,
+            LongSupplier completedPosition) {
         this.history = history;
         this.prober = history.createProber();
-        this.amendmentResolver = new AmendmentResolver(history, prober, planner, completedPosition);
+        this.bookingResolver = new BookingResolver(history, prober, planner, completedPosition);
         this.currentReference = currentReference;
     }
 
@@ -56,7 +60,7 @@ public final class FillResolver {
             reference.resolveIds(batch.getFills(), mayBeOld);
             markPossibleRepeats(batch);
             computeEffects(batch, reference.instruments());
-            batch.getResolution().amendments = amendmentResolver.resolveAmendments(batch, reference);
+            batch.getResolution().bookings = bookingResolver.resolveBookings(batch, reference);
             batch.getResolution().complete(generation, uncheckedKeys);
         }
     }

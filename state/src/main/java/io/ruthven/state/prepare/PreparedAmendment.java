@@ -1,7 +1,6 @@
 package io.ruthven.state.prepare;
 
 import io.ruthven.protocol.command.Amendment;
-import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryRecord;
 import io.ruthven.state.history.KeyFilter;
 import io.ruthven.state.history.KeyProber;
@@ -11,19 +10,15 @@ import org.jspecify.annotations.Nullable;
  * A cancel or correction outside a group that may be the first amendment of a fill: when its batch was resolved, neither
  * its identity nor a revision of its original was among the old keys of the history.
  */
-public final class PreparedAmendment {
+public final class PreparedAmendment extends PreparedBooking {
     /** The record of a key never changes while its date is open. {@code effects} is null if the planner has declined. */
     public record Original(HistoryRecord record, @Nullable AmendmentEffects effects) {}
 
     private final Amendment amendment;
-    private final int epochDay;
     private final int originalEpochDay;
-    private final int source;
-    private final long idHash;
     private final long linkHash;
     private final long originalHash;
     private final long revisionHash;
-    private final KeyFilter uncheckedKeys;
     private volatile @Nullable Original original;
 
     PreparedAmendment(
@@ -33,36 +28,20 @@ public final class PreparedAmendment {
             long originalHash,
             long revisionHash,
             KeyFilter uncheckedKeys) {
+        super(amendment.id(), idHash, uncheckedKeys);
         this.amendment = amendment;
-        this.epochDay = amendment.id().getEpochDay();
         this.originalEpochDay = amendment.originalId().getEpochDay();
-        this.source = amendment.id().source();
-        this.idHash = idHash;
         this.linkHash = linkHash;
         this.originalHash = originalHash;
         this.revisionHash = revisionHash;
-        this.uncheckedKeys = uncheckedKeys;
     }
 
     public Amendment getAmendment() {
         return amendment;
     }
 
-    public int getEpochDay() {
-        return epochDay;
-    }
-
     public int getOriginalEpochDay() {
         return originalEpochDay;
-    }
-
-    public int getSource() {
-        return source;
-    }
-
-    /** Returns the {@link FillHistory#hashKey} of the amendment's identity. */
-    public long getIdHash() {
-        return idHash;
     }
 
     public long getLinkHash() {
@@ -78,11 +57,6 @@ public final class PreparedAmendment {
         return revisionHash;
     }
 
-    /** Returns false if the amendment's identity is certainly not booked. Only for the sequencer. */
-    public boolean mayBeBooked() {
-        return uncheckedKeys.mayContain(idHash);
-    }
-
     /** Returns false if the original certainly has no revision. Only for the sequencer. */
     public boolean mayFollowAmendment() {
         return uncheckedKeys.mayContain(revisionHash);
@@ -94,7 +68,7 @@ public final class PreparedAmendment {
     }
 
     /** Keeps a copy of {@code record}, the original's own, and computes the effects. */
-    public Original planEffects(HistoryRecord record, AmendmentPlanner planner, ReferenceView reference) {
+    public Original planEffects(HistoryRecord record, BookingPlanner planner, ReferenceView reference) {
         Original found = new Original(record.copy(), planner.planAmendment(amendment, record, reference));
         original = found;
         return found;
@@ -110,7 +84,7 @@ public final class PreparedAmendment {
             KeyProber prober,
             long maxPosition,
             int maxReadBlockCount,
-            AmendmentPlanner planner,
+            BookingPlanner planner,
             ReferenceView reference) {
         byte[] key = amendment.originalId().toBytes();
         HistoryRecord record = prober.find(originalHash, key, 0, key.length, maxReadBlockCount);
@@ -119,9 +93,9 @@ public final class PreparedAmendment {
         }
     }
 
-    /** The caller must use the result. */
+    @Override
     long prefetchContents() {
         Original found = original;
-        return found == null || found.effects == null ? idHash : found.effects.prefetchContents();
+        return found == null || found.effects == null ? 0 : found.effects.prefetchContents();
     }
 }

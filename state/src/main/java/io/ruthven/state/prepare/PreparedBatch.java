@@ -92,15 +92,15 @@ public final class PreparedBatch {
         return resolution.effects;
     }
 
-    /** Returns null unless the command at {@code index} of a resolved batch may be the first amendment of a fill. */
-    public @Nullable PreparedAmendment findAmendment(int index) {
-        return resolution.amendments == null ? null : resolution.amendments.findAmendment(index);
+    /** Returns null unless the command at {@code index} of a resolved batch is an opening position or a first amendment, and probably new. */
+    public @Nullable PreparedBooking findBooking(int index) {
+        return resolution.bookings == null ? null : resolution.bookings.findBooking(index);
     }
 
-    /** Loads what the sequencer reads for the amendments of a resolved batch. */
-    public void prefetchAmendments() {
-        if (resolution.amendments != null) {
-            resolution.amendments.prefetchContents();
+    /** Loads what the sequencer reads for the bookings of {@link #findBooking}. */
+    public void prefetchBookings() {
+        if (resolution.bookings != null) {
+            resolution.bookings.prefetchContents();
         }
     }
 

@@ -11,7 +11,7 @@ final class Resolution {
     boolean areRepeatsMarked;
 
     @Nullable
-    AmendmentList amendments;
+    BookingList bookings;
 
     private @Nullable Object generation;
     private @Nullable KeyFilter uncheckedKeys;
@@ -21,7 +21,7 @@ final class Resolution {
     }
 
     void clear() {
-        amendments = null;
+        bookings = null;
         generation = null;
         uncheckedKeys = null;
     }

@@ -1,7 +1,5 @@
 package io.ruthven.state.booking.context;
 
-import org.jspecify.annotations.Nullable;
-import io.ruthven.state.prepare.PreparedAmendment;
 import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Execution;
@@ -15,15 +13,17 @@ import io.ruthven.protocol.command.RebookedIds;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.rows.collection.KeyIndexer;
-import io.ruthven.rows.position.Balance;
 import io.ruthven.rows.position.PositionStore;
 import io.ruthven.rows.position.RowDates;
 import io.ruthven.state.catalog.ActionCatalog;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.KeyFilter;
+import io.ruthven.state.prepare.PreparedAmendment;
 import io.ruthven.state.prepare.PreparedBatch;
+import io.ruthven.state.prepare.PreparedBooking;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The state that bookings read and change. */
 public record BookingContext(
@@ -58,13 +58,13 @@ public record BookingContext(
         return batch.getUncheckedKeys().skipAbsentKeys(batch.getFills().getHashes(), firstFill, endFill) - firstFill;
     }
 
-    /** Returns true if the command at {@code index} of a resolved batch is certainly a new amendment of an open date. */
-    public boolean isNewAmendment(PreparedBatch batch, int index) {
-        return isNewAmendment(batch.findAmendment(index));
+    /** Returns true if the command at {@code index} of a resolved batch is certainly a new booking of an open date. */
+    public boolean isNewBooking(PreparedBatch batch, int index) {
+        return isNewBooking(batch.findBooking(index));
     }
 
-    private boolean isNewAmendment(@Nullable PreparedAmendment amendment) {
-        return amendment != null && !catalogs.getClosedDates().isClosed(amendment.getEpochDay()) && !amendment.mayBeBooked();
+    public boolean isNewBooking(@Nullable PreparedBooking booking) {
+        return booking != null && !catalogs.getClosedDates().isClosed(booking.getEpochDay()) && !booking.mayBeBooked();
     }
 
     /**
@@ -73,7 +73,7 @@ public record BookingContext(
      */
     public boolean isFirstAmendment(PreparedAmendment amendment) {
         return recorder.isSelfContained()
-                && isNewAmendment(amendment)
+                && isNewBooking(amendment)
                 && !catalogs.getClosedDates().isClosed(amendment.getOriginalEpochDay())
                 && !amendment.mayFollowAmendment()
                 && !pendingFilter.mayAwait(amendment.getIdHash())
@@ -188,6 +188,20 @@ public record BookingContext(
                 booking, isContinuation, getPosition(), catalogs.getLog().getTimestampMicros());
     }
 
+    /** Does {@link #countEntry} for the own entry of {@code booking}. */
+    public void countBooking(PreparedBooking booking) {
+        counters.countBooking(
+                booking.getEpochDay(),
+                booking.getSource(),
+                getPosition(),
+                catalogs.getLog().getTimestampMicros());
+    }
+
+    /** Returns whether the row has an opening position, or a change dated before {@code epochDay}. */
+    public boolean hasBalanceBefore(int accountId, int instrumentId, int epochDay) {
+        return book.findFirstTradeDate(accountId, instrumentId) < epochDay;
+    }
+
     public boolean isClosed(FillId id) {
         return catalogs.getClosedDates().isClosed(id.getEpochDay());
     }
@@ -198,10 +212,10 @@ public record BookingContext(
 
     /** Rejects a change of a row whose opening position already includes {@code epochDay}. */
     public void rejectIfOpenedAfter(int accountId, int instrumentId, int epochDay) {
-        Balance balance =
-                book.mayPrecedeOpening(instrumentId, epochDay) ? book.findBalance(accountId, instrumentId) : null;
         RejectionException.rejectIf(
-                balance != null && RowDates.opensAfter(balance.firstTradeDate(), epochDay), Reason.ROW_HAS_BALANCE);
+                book.mayPrecedeOpening(instrumentId, epochDay)
+                        && RowDates.opensAfter(book.findFirstTradeDate(accountId, instrumentId), epochDay),
+                Reason.ROW_HAS_BALANCE);
     }
 
     /** Rejects undoing a change, made at {@code position} in the units of {@code epochDay}, that a split or expiry has used. */

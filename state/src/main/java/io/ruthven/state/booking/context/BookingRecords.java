@@ -13,6 +13,7 @@ import io.ruthven.protocol.history.RecordKind;
 import io.ruthven.protocol.number.Decimals;
 import io.ruthven.state.history.ChainKeys;
 import io.ruthven.state.prepare.AmendmentEffects;
+import io.ruthven.state.prepare.EncodedBooking;
 import java.util.function.Consumer;
 
 /** The parts of history records that depend on no log position, time or principal, so that any thread may encode them. */
@@ -30,13 +31,28 @@ public final class BookingRecords {
         int linkKeyLength = writeChainRecord(buffer, amendment.id(), ChainKeys.LINK_REVISION, link::encode);
         int revisionOffset = buffer.getLength();
         int revisionKeyLength = writeChainRecord(buffer, link.rootId(), ChainKeys.FIRST_REVISION, stateEncoder);
+        // The link's key is the identity and one byte.
+        EncodedBooking booking = appendBooking(
+                buffer, linkKeyLength - 1, amendment, changes, amendment.id().getEpochDay());
+        return new AmendmentEffects.Records(booking, linkKeyLength, revisionOffset, revisionKeyLength);
+    }
+
+    /** Encodes the self-contained record of a booking whose changes give their rows {@code rowDate}. Overwrites {@code buffer}. */
+    public static EncodedBooking encodeBooking(
+            ByteWriter buffer, Booking booking, EncodedChanges changes, int rowDate) {
+        buffer.clear();
+        booking.id().encode(buffer);
+        return appendBooking(buffer, buffer.getLength(), booking, changes, rowDate);
+    }
+
+    private static EncodedBooking appendBooking(
+            ByteWriter buffer, int idLength, Booking booking, EncodedChanges changes, int rowDate) {
         int commandOffset = buffer.getLength();
-        toRecordedCommand(amendment).encode(buffer);
+        toRecordedCommand(booking).encode(buffer);
         int tailOffset = buffer.getLength();
-        writeBookingTail(buffer, amendment, changes);
-        writeDatesAndScales(buffer, changes, 0, ChangeDates.of(amendment.id().getEpochDay()));
-        return new AmendmentEffects.Records(
-                buffer.toByteArray(), linkKeyLength, revisionKeyLength, revisionOffset, commandOffset, tailOffset);
+        writeBookingTail(buffer, booking, changes);
+        writeDatesAndScales(buffer, changes, 0, ChangeDates.of(rowDate));
+        return new EncodedBooking(buffer.toByteArray(), idLength, commandOffset, tailOffset);
     }
 
     /** Appends the key and the value of chain state, and returns the length of the key. */

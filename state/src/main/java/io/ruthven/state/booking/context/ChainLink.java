@@ -1,9 +1,9 @@
 package io.ruthven.state.booking.context;
 
-import io.ruthven.state.history.ChainKeys;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.FillId;
+import io.ruthven.state.history.ChainKeys;
 import io.ruthven.state.history.HistoryRecord;
 import java.util.function.BiConsumer;
 

@@ -2,9 +2,6 @@ package io.ruthven.state.booking.context;
 
 import static io.ruthven.state.history.PreloadedRecords.BOOKING_REVISION;
 
-import io.ruthven.state.history.ChainKeys;
-import io.ruthven.state.prepare.PreparedAmendment;
-import io.ruthven.state.prepare.AmendmentEffects;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Amendment;
@@ -28,12 +25,17 @@ import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.RecordKind;
 import io.ruthven.protocol.number.Decimals;
 import io.ruthven.state.catalog.LogState;
+import io.ruthven.state.history.ChainKeys;
 import io.ruthven.state.history.ChainUpdate;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryRecord;
 import io.ruthven.state.history.PreloadedRecords;
+import io.ruthven.state.prepare.AmendmentEffects;
+import io.ruthven.state.prepare.EncodedBooking;
 import io.ruthven.state.prepare.FillEffects;
+import io.ruthven.state.prepare.PreparedAmendment;
 import io.ruthven.state.prepare.PreparedBatch;
+import io.ruthven.state.prepare.PreparedBooking;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -174,20 +176,39 @@ public final class HistoryRecorder {
         recordContinuations(booking, result, principal, changes, dates, 1);
     }
 
-    /** Does {@link #recordBooking}, and {@link #recordChain} for the link and the first revision, from prepared bytes. */
-    public void recordFirstAmendment(PreparedAmendment amendment, AmendmentEffects.Records records, String principal) {
-        byte[] bytes = records.bytes();
-        long position = log.getPosition();
-        int epochDay = amendment.getEpochDay();
+    /** Does {@link #recordBooking} from prepared bytes, for a result without a reason. */
+    public void recordEncodedBooking(PreparedBooking booking, EncodedBooking encoded, String principal) {
+        byte[] bytes = encoded.bytes();
         record.clear();
-        record.writeRaw(bytes, 0, records.getIdLength());
+        record.writeRaw(bytes, 0, encoded.idLength());
         HistoryEntry.writeOrigin(record, log.getTimestampMicros(), truncatePrincipal(principal));
-        record.writeRaw(bytes, records.commandOffset(), records.tailOffset() - records.commandOffset());
-        Result.ofApplied(position).encode(record);
-        record.writeRaw(bytes, records.tailOffset(), bytes.length - records.tailOffset());
-        appendBytes(epochDay, amendment.getIdHash(), record.getArray(), 0, records.getIdLength(), record.getLength());
-        appendBytes(epochDay, amendment.getLinkHash(), bytes, 0, records.linkKeyLength(), records.revisionOffset());
-        appendBytes(amendment.getOriginalEpochDay(), amendment.getRevisionHash(), bytes, records.revisionOffset(), records.revisionKeyLength(), records.commandOffset() - records.revisionOffset());
+        record.writeRaw(bytes, encoded.commandOffset(), encoded.tailOffset() - encoded.commandOffset());
+        Result.ofApplied(log.getPosition()).encode(record);
+        record.writeRaw(bytes, encoded.tailOffset(), bytes.length - encoded.tailOffset());
+        appendBytes(
+                booking.getEpochDay(),
+                booking.getIdHash(),
+                record.getArray(),
+                0,
+                encoded.idLength(),
+                record.getLength());
+    }
+
+    /** Does {@link #recordEncodedBooking}, and {@link #recordChain} for the link and the fill's first revision. */
+    public void recordFirstAmendment(PreparedAmendment amendment, AmendmentEffects.Records records, String principal) {
+        recordEncodedBooking(amendment, records.booking(), principal);
+        byte[] bytes = records.booking().bytes();
+        int revisionOffset = records.revisionOffset();
+        int revisionLength = records.booking().commandOffset() - revisionOffset;
+        appendBytes(
+                amendment.getEpochDay(), amendment.getLinkHash(), bytes, 0, records.linkKeyLength(), revisionOffset);
+        appendBytes(
+                amendment.getOriginalEpochDay(),
+                amendment.getRevisionHash(),
+                bytes,
+                revisionOffset,
+                records.revisionKeyLength(),
+                revisionLength);
         recentFills.evictFill(amendment.getOriginalHash());
     }
 

@@ -1,13 +1,12 @@
 package io.ruthven.state.booking.context;
 
-import io.ruthven.protocol.slice.Slices;
-import io.ruthven.state.prepare.AmendmentEffects;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.number.Int128;
+import io.ruthven.protocol.slice.Slices;
 import io.ruthven.rows.collection.KeyIndexer;
 import io.ruthven.rows.position.Balance;
 import io.ruthven.rows.position.DatedRows;
@@ -19,6 +18,7 @@ import io.ruthven.state.catalog.ShardCatalog;
 import io.ruthven.state.catalog.SliceAllowances;
 import io.ruthven.state.prepare.FillEffects;
 import io.ruthven.state.prepare.FillList;
+import io.ruthven.state.prepare.PreparedChange;
 import io.ruthven.state.prepare.ReferenceView;
 import java.util.HashMap;
 import java.util.List;
@@ -143,7 +143,11 @@ public final class OverflowGuard {
 
     /** Raises the bounds for the fill at {@code index}, or charges its slice, unless that would not exclude overflow. */
     public boolean tryRaiseBounds(FillList fills, FillEffects effects, int index) {
-        return tryRaiseBounds(fills.getAccountId(index), effects.getInstrumentIndex(index), effects.getQuantity(index), effects.getCashHigh(index));
+        return tryRaiseBounds(
+                fills.getAccountId(index),
+                effects.getInstrumentIndex(index),
+                effects.getQuantity(index),
+                effects.getCashHigh(index));
     }
 
     /** Undoes {@link #tryRaiseBounds} for a fill that the general rules will decide. A bound may stay too high. */
@@ -151,21 +155,20 @@ public final class OverflowGuard {
         refundAmounts(fills.getAccountId(index), effects.getQuantity(index), effects.getCashHigh(index));
     }
 
-    /** Adds the changes of an amendment, whose instruments have rows, unless the bounds do not exclude overflow. */
-    public boolean tryAddAmendment(AmendmentEffects effects, int epochDay) {
-        AmendmentEffects.Change removed = effects.removed();
-        AmendmentEffects.Change added = effects.added();
-        if (!tryRaiseBounds(removed.accountId(), removed.instrumentIndex(), removed.quantity(), removed.cashHigh())) {
+    /** Adds the one or two changes of a booking, or none if the bounds do not exclude overflow. */
+    public boolean tryAddChanges(PreparedChange first, @Nullable PreparedChange second, int tradeDate) {
+        if (!tryRaiseBounds(first.accountId(), first.instrumentIndex(), first.quantity(), first.cashHigh())) {
             return false;
         }
-        if (added != null
-                && !tryRaiseBounds(added.accountId(), added.instrumentIndex(), added.quantity(), added.cashHigh())) {
-            refundAmounts(removed.accountId(), removed.quantity(), removed.cashHigh());
+        if (second != null
+                && !tryRaiseBounds(
+                        second.accountId(), second.instrumentIndex(), second.quantity(), second.cashHigh())) {
+            refundAmounts(first.accountId(), first.quantity(), first.cashHigh());
             return false;
         }
-        addChange(removed, epochDay);
-        if (added != null) {
-            addChange(added, epochDay);
+        addChange(first, tradeDate);
+        if (second != null) {
+            addChange(second, tradeDate);
         }
         return true;
     }
@@ -241,6 +244,10 @@ public final class OverflowGuard {
         positions.removeRows(instrumentId, sortedAccountIds);
     }
 
+    int findFirstTradeDate(int accountId, int instrumentId) {
+        return rowReader.findFirstTradeDate(accountId, instrumentId);
+    }
+
     public @Nullable Balance findBalance(int accountId, int instrumentId) {
         return rowReader.findBalance(accountId, instrumentId);
     }
@@ -257,10 +264,16 @@ public final class OverflowGuard {
         }
     }
 
-    private void addChange(AmendmentEffects.Change change, int epochDay) {
+    private void addChange(PreparedChange change, int tradeDate) {
         digests.addTerm(Slices.getBucket(change.accountId()), change.digestTerm());
         if (shards == null) {
-            positions.addDelta(change.accountId(), change.instrumentId(), epochDay, change.quantity(), change.cashHigh(), change.cashLow());
+            positions.addDelta(
+                    change.accountId(),
+                    change.instrumentId(),
+                    tradeDate,
+                    change.quantity(),
+                    change.cashHigh(),
+                    change.cashLow());
         }
     }
 

@@ -13,6 +13,9 @@ public interface RowReader {
     @Nullable
     Balance findBalance(int accountId, int instrumentId);
 
+    /** Does {@link PositionStore#findFirstTradeDate}. */
+    int findFirstTradeDate(int accountId, int instrumentId);
+
     /** Returns the rows of an instrument, as batches in key order. */
     List<DatedRows> findInstrumentRows(int instrumentId);
 
@@ -26,6 +29,11 @@ public interface RowReader {
             @Override
             public @Nullable Balance findBalance(int accountId, int instrumentId) {
                 return positions.findBalance(accountId, instrumentId);
+            }
+
+            @Override
+            public int findFirstTradeDate(int accountId, int instrumentId) {
+                return positions.findFirstTradeDate(accountId, instrumentId);
             }
 
             @Override
@@ -45,6 +53,11 @@ public interface RowReader {
         return new RowReader() {
             @Override
             public @Nullable Balance findBalance(int accountId, int instrumentId) {
+                throw new MissingRowException(accountId, instrumentId);
+            }
+
+            @Override
+            public int findFirstTradeDate(int accountId, int instrumentId) {
                 throw new MissingRowException(accountId, instrumentId);
             }
 

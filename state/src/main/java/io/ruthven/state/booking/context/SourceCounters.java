@@ -115,8 +115,8 @@ public final class SourceCounters {
         counter.addBookings(isCounted ? 1 : 0, position, timestampMicros);
     }
 
-    /** Does {@link #countEntry} for the own entry of an amendment. */
-    public void countBooking(int epochDay, int source, long position, long timestampMicros) {
+    /** Does {@link #countEntry} for the own entry of an amendment or an opening position. */
+    void countBooking(int epochDay, int source, long position, long timestampMicros) {
         getCounter(epochDay, source, position).addBookings(1, position, timestampMicros);
     }
 

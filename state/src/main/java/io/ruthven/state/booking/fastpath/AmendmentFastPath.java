@@ -7,8 +7,9 @@ import io.ruthven.state.booking.context.RejectionException;
 import io.ruthven.state.history.ChainKeys;
 import io.ruthven.state.history.HistoryRecord;
 import io.ruthven.state.prepare.AmendmentEffects;
-import io.ruthven.state.prepare.AmendmentPlanner;
+import io.ruthven.state.prepare.BookingPlanner;
 import io.ruthven.state.prepare.PreparedAmendment;
+import io.ruthven.state.prepare.PreparedChange;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,9 +21,9 @@ public final class AmendmentFastPath {
     private final BookingContext context;
     private final HistoryRecorder recorder;
     private final OverflowGuard book;
-    private final AmendmentPlanner planner;
+    private final BookingPlanner planner;
 
-    public AmendmentFastPath(BookingContext context, AmendmentPlanner planner) {
+    public AmendmentFastPath(BookingContext context, BookingPlanner planner) {
         this.context = context;
         this.recorder = context.recorder();
         this.book = context.book();
@@ -35,16 +36,11 @@ public final class AmendmentFastPath {
         if (effects == null
                 || isAffectedByLaterBooking(amendment, effects, effects.removed())
                 || isAffectedByLaterBooking(amendment, effects, effects.added())
-                || !book.tryAddAmendment(effects, amendment.getEpochDay())) {
+                || !book.tryAddChanges(effects.removed(), effects.added(), amendment.getEpochDay())) {
             return false;
         }
         recorder.recordFirstAmendment(amendment, effects.records(), principal);
-        context.counters()
-                .countBooking(
-                        amendment.getEpochDay(),
-                        amendment.getSource(),
-                        context.getPosition(),
-                        context.catalogs().getLog().getTimestampMicros());
+        context.countBooking(amendment);
         return true;
     }
 
@@ -60,7 +56,7 @@ public final class AmendmentFastPath {
 
     /** Returns whether a split, an expiry or an opening position of the instrument of {@code change} may follow the fill. */
     private boolean isAffectedByLaterBooking(
-            PreparedAmendment amendment, AmendmentEffects effects, AmendmentEffects.@Nullable Change change) {
+            PreparedAmendment amendment, AmendmentEffects effects, @Nullable PreparedChange change) {
         if (change == null) {
             return false;
         }

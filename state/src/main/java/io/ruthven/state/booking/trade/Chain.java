@@ -1,6 +1,5 @@
 package io.ruthven.state.booking.trade;
 
-import java.util.Collections;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Amendment;
@@ -12,6 +11,7 @@ import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.state.booking.context.HistoryRecorder;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;

@@ -1,10 +1,5 @@
 package io.ruthven.state.booking.trade;
 
-import org.jspecify.annotations.Nullable;
-import io.ruthven.state.history.KeyProber;
-import io.ruthven.state.history.FillHistory;
-import io.ruthven.state.prepare.ReferenceView;
-import io.ruthven.state.prepare.PreparedAmendment;
 import io.ruthven.protocol.command.AliasCheck;
 import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.Booking;
@@ -18,9 +13,15 @@ import io.ruthven.state.booking.context.HistoryRecorder;
 import io.ruthven.state.booking.context.IdentityCheck;
 import io.ruthven.state.booking.context.RecentFills;
 import io.ruthven.state.history.ChainUpdate;
+import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryRecord;
+import io.ruthven.state.history.KeyProber;
 import io.ruthven.state.history.PreloadedRecords;
+import io.ruthven.state.prepare.PreparedAmendment;
 import io.ruthven.state.prepare.PreparedBatch;
+import io.ruthven.state.prepare.PreparedBooking;
+import io.ruthven.state.prepare.PreparedOpening;
+import io.ruthven.state.prepare.ReferenceView;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the records that one batch's amendments, reversals and logged retries will need, so that apply does not block for the disk. */
 public final class ChainPreloader {
@@ -61,7 +63,9 @@ public final class ChainPreloader {
         batch.setPreloadedRecords(preloader.records);
         List<CompletableFuture<?>> reads = new ArrayList<>();
         for (int index = 0; index < batch.getCommandCount(); index++) {
-            if (!batch.hasOnlyFills(index) && !batch.hasEarlyResult(index) && !preloader.tryPreloadFirstAmendment(batch.findAmendment(index))) {
+            if (!batch.hasOnlyFills(index)
+                    && !batch.hasEarlyResult(index)
+                    && !preloader.tryPreloadPrepared(batch.findBooking(index))) {
                 if (batch.getCommand(index) instanceof Group group && group.aliasCheck() != null) {
                     preloader.preloadAliases(group.members().get(0), group.aliasCheck(), reads);
                 }
@@ -110,12 +114,15 @@ public final class ChainPreloader {
                 return true;
             }
         }
-        return !batch.hasOnlyFills(commandIndex) && !context.isNewAmendment(batch, commandIndex);
+        return !batch.hasOnlyFills(commandIndex) && !context.isNewBooking(batch, commandIndex);
     }
 
-    /** Returns true if {@code amendment} seems to need no record but its original, which it has or {@link #readOriginals} reads. */
-    private boolean tryPreloadFirstAmendment(@Nullable PreparedAmendment amendment) {
-        if (amendment == null || !context.isFirstAmendment(amendment)) {
+    /** Returns true if {@code booking} seems to need no record but an original, which it has or {@link #readOriginals} reads. */
+    private boolean tryPreloadPrepared(@Nullable PreparedBooking booking) {
+        if (booking instanceof PreparedOpening) {
+            return true;
+        }
+        if (!(booking instanceof PreparedAmendment amendment) || !context.isFirstAmendment(amendment)) {
             return false;
         }
         if (amendment.getOriginal() != null) {
@@ -138,9 +145,12 @@ public final class ChainPreloader {
                     unreadAmendments.subList(start, Math.min(start + LOOKUPS_PER_TASK, unreadAmendments.size())));
             reads.add(history.submitRead(() -> {
                         KeyProber prober = history.createProber();
-                        FirstAmendmentPlanner planner = new FirstAmendmentPlanner();
-                        amendments.forEach(amendment -> amendment.loadOriginal(prober, maxPosition, 1, planner, reference));
-                        return amendments.stream().filter(amendment -> !hasEffects(amendment)).toList();
+                        StatelessRules planner = new StatelessRules();
+                        amendments.forEach(
+                                amendment -> amendment.loadOriginal(prober, maxPosition, 1, planner, reference));
+                        return amendments.stream()
+                                .filter(amendment -> !hasEffects(amendment))
+                                .toList();
                     })
                     .thenCompose(this::preloadDeclined));
         }

@@ -83,7 +83,7 @@ public final class DuplicateDetector {
                 return true;
             }
         }
-        return !batch.hasOnlyFills(commandIndex) && !context.isNewAmendment(batch, commandIndex);
+        return !batch.hasOnlyFills(commandIndex) && !context.isNewBooking(batch, commandIndex);
     }
 
     private void startLookup(int commandIndex) {

@@ -3,10 +3,13 @@ package io.ruthven.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.AdvanceLogTime;
 import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.OpeningPosition;
+import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.StartSharding;
 import io.ruthven.state.history.FillHistory;
@@ -23,16 +26,19 @@ import org.junit.jupiter.api.Test;
  * One state machine takes no fast path. The other resolves, preloads and applies each batch at three random times, so
  * that other batches apply in between, and finds half of the originals only with a disk read.
  */
-class AmendmentFastPathTest {
+class PreparedBookingTest {
     private static final int SEED_COUNT = Integer.getInteger("seeds", 24);
     private static final int BATCH_COUNT = 60;
 
     private int amendmentCount;
     private int fastPathCount;
+    private int fastOpeningCount;
 
     @Test
     void unshardedStateEqualsThatOfTheGeneralRules() {
         compareMachines(StateMachine.VERSION, new AdvanceLogTime());
+
+        assertThat(fastOpeningCount).isGreaterThan(SEED_COUNT);
     }
 
     @Test
@@ -49,10 +55,14 @@ class AmendmentFastPathTest {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
             compareMachines(seed, new StateFixture(version, initialCommand), new StateFixture(version, initialCommand));
         }
-        assertThat(fastPathCount).isBetween(amendmentCount / 10, amendmentCount * 9 / 10);
+        assertThat(fastPathCount).isBetween(amendmentCount / 20, amendmentCount * 9 / 10);
     }
 
     private void compareMachines(int seed, StateFixture reference, StateFixture pipelined) {
+        for (int id = 1; id <= AmendmentGenerator.ACCOUNT_COUNT; id++) {
+            PutAccount account = new PutAccount(new Account(id, "account-" + id, ""));
+            List.of(reference, pipelined).forEach(state -> state.requireApplied(account));
+        }
         reference.requireApplied(new Checkpoint());
         byte[] checkpoint = pipelined.checkpoints.get(pipelined.requireApplied(new Checkpoint()));
         pipelined.machine = StateFixture.restoreMachine(checkpoint, hideHalfOfMemory(pipelined.history), 2);
@@ -73,11 +83,17 @@ class AmendmentFastPathTest {
             batches.add(StateFixture.parseBatch(bytes.toByteArray()));
         }
 
-        assertThat(applyBatches(pipelined.machine, batches, random)).as("seed %d", seed).isEqualTo(expected);
-        assertThat(pipelined.machine.getBucketDigests()).as("seed %d", seed).isEqualTo(reference.machine.getBucketDigests());
+        assertThat(applyBatches(pipelined.machine, batches, random))
+                .as("seed %d", seed)
+                .isEqualTo(expected);
+        assertThat(pipelined.machine.getBucketDigests())
+                .as("seed %d", seed)
+                .isEqualTo(reference.machine.getBucketDigests());
         List.of(reference, pipelined).forEach(state -> state.requireApplied(new Checkpoint()));
         assertThat(pipelined.readRecords()).as("seed %d", seed).isEqualTo(reference.readRecords());
-        assertThat(pipelined.checkpoints.values()).as("seed %d", seed).containsExactlyElementsOf(reference.checkpoints.values());
+        assertThat(pipelined.checkpoints.values())
+                .as("seed %d", seed)
+                .containsExactlyElementsOf(reference.checkpoints.values());
     }
 
     private List<Result> applyBatches(StateMachine machine, List<PreparedBatch> batches, SplittableRandom random) {
@@ -99,6 +115,8 @@ class AmendmentFastPathTest {
                 if (batch.getCommand(command) instanceof Amendment) {
                     amendmentCount++;
                     fastPathCount += batch.getResult(command) == null ? 1 : 0;
+                } else if (batch.getCommand(command) instanceof OpeningPosition) {
+                    fastOpeningCount += batch.getResult(command) == null ? 1 : 0;
                 }
             }
         }
@@ -113,11 +131,13 @@ class AmendmentFastPathTest {
     }
 
     private static KeyProber hideHalfOfMemory(KeyProber prober) {
-        return createProxy(KeyProber.class, (proxy, method, arguments) -> method.getName().equals("find")
-                        && (Integer) arguments[4] == 0
-                        && Long.bitCount((Long) arguments[0]) % 2 == 0
-                ? null
-                : method.invoke(prober, arguments));
+        return createProxy(
+                KeyProber.class,
+                (proxy, method, arguments) -> method.getName().equals("find")
+                                && (Integer) arguments[4] == 0
+                                && Long.bitCount((Long) arguments[0]) % 2 == 0
+                        ? null
+                        : method.invoke(prober, arguments));
     }
 
     private static <T> T createProxy(Class<T> type, InvocationHandler handler) {

@@ -1,0 +1,46 @@
+package io.ruthven.state.prepare;
+
+import io.ruthven.rows.collection.Prefetch;
+import io.ruthven.state.history.KeyFilter;
+import org.jspecify.annotations.Nullable;
+
+/** The output of {@link BookingResolver} for one batch. */
+final class BookingList {
+    private final @Nullable PreparedBooking[] byCommandIndex;
+    private final KeyFilter uncheckedKeys;
+
+    /** The hashes of the keys that apply probes and inserts. */
+    private final long[] hashes;
+
+    private int hashCount;
+
+    BookingList(int commandCount, int maxHashCount, KeyFilter uncheckedKeys) {
+        this.byCommandIndex = new PreparedBooking[commandCount];
+        this.hashes = new long[maxHashCount];
+        this.uncheckedKeys = uncheckedKeys;
+    }
+
+    void addBooking(int commandIndex, PreparedBooking booking) {
+        byCommandIndex[commandIndex] = booking;
+        hashes[hashCount++] = booking.getIdHash();
+        if (booking instanceof PreparedAmendment amendment) {
+            hashes[hashCount++] = amendment.getLinkHash();
+            hashes[hashCount++] = amendment.getRevisionHash();
+        }
+    }
+
+    @Nullable
+    PreparedBooking findBooking(int commandIndex) {
+        return byCommandIndex[commandIndex];
+    }
+
+    /** Loads the bookings and the index memory of their keys, with overlapping cache misses. */
+    void prefetchContents() {
+        uncheckedKeys.prefetch(hashes, hashCount);
+        long sum = 0;
+        for (PreparedBooking booking : byCommandIndex) {
+            sum += booking == null ? 0 : booking.prefetchContents();
+        }
+        Prefetch.keepLoads(sum);
+    }
+}
