@@ -71,6 +71,30 @@ class BookingRulesTest {
     }
 
     @Test
+    void restartKeepsTheBoundsAndOpeningDatesOfRowsAfterAnInstrumentsFirst() {
+        BigDecimal maxCash = new Int128(Long.MAX_VALUE, -1).toBigDecimal(9);
+        for (int accountId : Commands.ACCOUNT_IDS) {
+            boolean isLast = accountId == Integer.MAX_VALUE;
+            state.requireApplied(new OpeningPosition(
+                    createBackOfficeId(isLast ? 0 : -5, "opening-" + accountId),
+                    accountId,
+                    STOCK,
+                    BigDecimal.ONE,
+                    isLast ? maxCash : BigDecimal.ONE,
+                    "opening"));
+        }
+        state.restartMachine(1);
+
+        BigDecimal minusOne = BigDecimal.ONE.negate();
+        state.requireRejected(
+                Fill.of(createId("overflow"), Integer.MAX_VALUE, STOCK, minusOne, BigDecimal.ONE), Reason.OVERFLOW);
+        state.requireRejected(
+                Fill.of(createId(-1, "early"), Integer.MAX_VALUE, STOCK, BigDecimal.ONE, BigDecimal.ONE),
+                Reason.ROW_HAS_BALANCE);
+        state.requireApplied(Fill.of(createId(-1, "late"), 1, STOCK, minusOne, BigDecimal.ONE));
+    }
+
+    @Test
     void cashOverflowIsExact() {
         BigDecimal maxCash = new Int128(Long.MAX_VALUE, -1).toBigDecimal(9);
         state.requireApplied(new Adjustment(createBackOfficeId("a"), 1, STOCK, BigDecimal.ZERO, maxCash, "limit"));

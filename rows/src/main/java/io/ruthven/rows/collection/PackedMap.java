@@ -98,6 +98,18 @@ public final class PackedMap<V> {
         return values;
     }
 
+    /** Returns the keys in ascending order, without decoding a value. */
+    public int[] copyKeys() {
+        int[] keys = new int[size];
+        int keyCount = 0;
+        for (PackedLeaf<V> leaf : leavesByMinKey.values()) {
+            for (int index = 0; index < leaf.size(); index++) {
+                keys[keyCount++] = leaf.getKey(index);
+            }
+        }
+        return keys;
+    }
+
     /** Returns a map of {@code sortedValues}: in constant time if they are the {@link #values} of a map with this encoding. */
     public PackedMap<V> withOnlyValues(Collection<V> sortedValues, ToIntFunction<V> keyFunction) {
         if (sortedValues instanceof PackedMap<V>.Values view) {

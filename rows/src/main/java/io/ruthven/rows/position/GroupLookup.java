@@ -27,7 +27,7 @@ final class GroupLookup {
     }
 
     void reserveHints(int rowCount) {
-        if (slotHints.length / 2 < rowCount && slotHints.length < MAX_HINT_COUNT) {
+        while (slotHints.length / 2 < rowCount && slotHints.length < MAX_HINT_COUNT) {
             slotHints = new byte[4 * slotHints.length];
         }
     }

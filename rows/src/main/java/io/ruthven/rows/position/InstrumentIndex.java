@@ -1,7 +1,9 @@
 package io.ruthven.rows.position;
 
 import io.ruthven.protocol.Slabs;
+import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.rows.collection.LinearProbing;
+import io.ruthven.rows.collection.Prefetch;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -31,6 +33,16 @@ final class InstrumentIndex {
         if (previousHead == 0 && ++instrumentCount > heads.length / 2) {
             growHeads();
         }
+    }
+
+    /** Loads the slots that {@link #addRow} reads for {@code count} queued deltas, so that their cache misses overlap. */
+    void prefetchHeads(long[] deltas, int offset, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            int instrumentId = RowKey.getInstrumentId(deltas[offset + index * PositionTable.DELTA_LENGTH]);
+            sum += heads[IdHash.hash(instrumentId) & (heads.length - 1)];
+        }
+        Prefetch.keepLoads(sum);
     }
 
     void clear() {

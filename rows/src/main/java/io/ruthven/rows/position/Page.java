@@ -35,6 +35,7 @@ final class Page {
     private static final int OFFSETS_START = DATES_START + ROW_CAPACITY * DATES_BYTES;
     private static final int DESCRIPTORS_START = OFFSETS_START + (ROW_CAPACITY + 1) * Short.BYTES;
     private static final int FIELDS_START = DESCRIPTORS_START + ROW_CAPACITY * RowFormat.DESCRIPTOR_BYTES;
+    private static final int MAX_GROWABLE_END = BYTES - RowFormat.MAX_FIELD_BYTES - RowFormat.OVERRUN_BYTES;
 
     private static final int INDEX_BITS = 12;
     private static final int CACHE_LINE_BYTES = 64;
@@ -72,8 +73,7 @@ final class Page {
 
     /** Returns whether the fields can grow by a row of the maximum length. */
     static boolean hasFreeBytes(byte[] slab, int base) {
-        return getFieldsOffset(slab, base, ROW_CAPACITY) + RowFormat.MAX_FIELD_BYTES + RowFormat.OVERRUN_BYTES
-                <= base + BYTES;
+        return getFieldsOffset(slab, base, ROW_CAPACITY) <= base + MAX_GROWABLE_END;
     }
 
     /** Returns the bytes of all rows' fields. */
@@ -229,6 +229,36 @@ final class Page {
         if (movedCount > 0) {
             reencodeKey(slab, base, slot + 1);
         }
+    }
+
+    /**
+     * Stores up to {@code count} queued deltas as new rows after the page's {@code rowCount} rows, while their keys ascend
+     * and the page has capacity. Returns the new row count.
+     */
+    static int appendRows(byte[] slab, int base, int rowCount, long[] deltas, int deltaOffset, int count) {
+        long previousKey = rowCount == 0 ? 0 : getKey(slab, base, rowCount - 1);
+        int end = getFieldsOffset(slab, base, rowCount);
+        int endSlot = Math.min(ROW_CAPACITY, rowCount + count);
+        int slot = rowCount;
+        for (int offset = deltaOffset;
+                slot < endSlot && deltas[offset] > previousKey && end <= base + MAX_GROWABLE_END;
+                offset += PositionTable.DELTA_LENGTH, slot++) {
+            long key = deltas[offset];
+            long dates = deltas[offset + 1];
+            long quantity = deltas[offset + 2];
+            long high = deltas[offset + 3];
+            long low = deltas[offset + 4];
+            int descriptor = RowFormat.computeDescriptor(previousKey, key, quantity, high, low);
+            RowFormat.putFields(slab, end, descriptor, previousKey, key, quantity, high, low);
+            end += RowFormat.getFieldsLength(descriptor);
+            Bytes.putLong(slab, base + slot * Long.BYTES, key);
+            putDates(slab, base, slot, RowDates.getFirst(dates), RowDates.getLast(dates), RowDates.getScales(dates));
+            Bytes.putShort(slab, locateOffset(base, slot + 1), end - base);
+            Bytes.putShort(slab, locateDescriptor(base, slot), descriptor);
+            previousKey = key;
+        }
+        truncate(slab, base, slot);
+        return slot;
     }
 
     /** Removes the first {@code removedCount} of {@code rowCount} rows. */

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -182,19 +183,38 @@ public final class PositionStore {
         return queryShards(table -> copyInstrumentRows(table, instrumentId));
     }
 
-    /** Passes every row to {@code consumer}, in reused batches and in no particular order. Drains every shard. */
+    /**
+     * Starts to pass the rows of each shard to a consumer of its own, on the workers and in reused batches. The returned
+     * supplier drains every shard, which completes the scan, and returns the consumers. They must not throw.
+     */
+    public <T extends Consumer<DatedRows>> Supplier<List<T>> startScan(Supplier<T> consumerFactory) {
+        CompletableFuture<List<T>> consumers = queryShards(table -> scanTable(table, consumerFactory.get()));
+        return () -> {
+            for (Shard shard : shards) {
+                shard.queryNow(PositionTable::getRowCount);
+            }
+            return consumers.join();
+        };
+    }
+
+    /** Passes every row to {@code consumer} on this thread, in reused batches and in no particular order. */
     public void scanRows(Consumer<DatedRows> consumer) {
         for (Shard shard : shards) {
-            try (PositionSnapshot snapshot =
-                    new PositionSnapshot(new ShardSnapshot[] {shard.queryNow(PositionTable::takeSnapshot)})) {
-                DatedRows rows = new DatedRows((int) Math.min(SCAN_ROW_COUNT, snapshot.getRowCount()));
-                for (long firstRow = 0; firstRow < snapshot.getRowCount(); firstRow += SCAN_ROW_COUNT) {
-                    snapshot.readDatedRows(
-                            firstRow, (int) Math.min(SCAN_ROW_COUNT, snapshot.getRowCount() - firstRow), rows);
-                    consumer.accept(rows);
-                }
+            shard.queryNow(table -> scanTable(table, consumer));
+        }
+    }
+
+    /** Returns {@code consumer}. */
+    private static <T extends Consumer<DatedRows>> T scanTable(PositionTable table, T consumer) {
+        try (PositionSnapshot snapshot = new PositionSnapshot(new ShardSnapshot[] {table.takeSnapshot()})) {
+            DatedRows rows = new DatedRows((int) Math.min(SCAN_ROW_COUNT, snapshot.getRowCount()));
+            for (long firstRow = 0; firstRow < snapshot.getRowCount(); firstRow += SCAN_ROW_COUNT) {
+                snapshot.readDatedRows(
+                        firstRow, (int) Math.min(SCAN_ROW_COUNT, snapshot.getRowCount() - firstRow), rows);
+                consumer.accept(rows);
             }
         }
+        return consumer;
     }
 
     /** Passes the rows of one account within an inclusive instrument range to {@code callback}, which owns them. */

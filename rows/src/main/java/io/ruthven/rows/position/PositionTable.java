@@ -37,6 +37,9 @@ final class PositionTable {
     private int pageCount;
     private int rowCount;
 
+    /** The highest key that a row has had. Higher ones, such as those of a checkpoint, are appended without a search. */
+    private long maxKey;
+
     /** Leaves out the account ID that the first row of each page repeats. */
     private long fieldBytes;
 
@@ -78,6 +81,7 @@ final class PositionTable {
         directoryCount = 1;
         pageCount = 1;
         rowCount = 0;
+        maxKey = 0;
         fieldBytes = 0;
         rowDigest = 0;
         membershipDigest = 0;
@@ -105,6 +109,42 @@ final class PositionTable {
 
     /** Adds up to {@link GroupLookup#MAX_KEY_COUNT} deltas, in any order because addition commutes. Creates missing rows. */
     void addDeltas(long[] deltas, int offset, int count) {
+        int appendedCount = 0;
+        while (appendedCount < count && deltas[offset + appendedCount * DELTA_LENGTH] > maxKey) {
+            appendedCount += appendRows(deltas, offset + appendedCount * DELTA_LENGTH, count - appendedCount);
+        }
+        if (appendedCount < count) {
+            searchAndAddDeltas(deltas, offset + appendedCount * DELTA_LENGTH, count - appendedCount);
+        }
+    }
+
+    /** Adds to the last page the leading deltas that ascend from {@link #maxKey} and fit. Returns their count, or 0 after a split. */
+    private int appendRows(long[] deltas, int offset, int count) {
+        PageDirectory directory = directories[directoryCount - 1];
+        int pageIndex = directory.pageCount - 1;
+        int pageId = getWritablePage(directory, pageIndex);
+        byte[] slab = pool.getSlab(pageId);
+        int base = Page.getBase(pageId);
+        int firstSlot = directory.rowCounts[pageIndex];
+        int oldLength = Page.getFieldsLength(slab, base);
+        int endSlot = Page.appendRows(slab, base, firstSlot, deltas, offset, count);
+        if (endSlot == firstSlot) {
+            splitPage(directoryCount - 1, pageIndex, firstSlot);
+            return 0;
+        }
+        directory.rowCounts[pageIndex] = (short) endSlot;
+        fieldBytes += Page.getFieldsLength(slab, base) - oldLength;
+        if (instrumentIndex != null) {
+            instrumentIndex.prefetchHeads(deltas, offset, endSlot - firstSlot);
+        }
+        for (int slot = firstSlot; slot < endSlot; slot++) {
+            rowDigest = RowDigest.addTerms(rowDigest, Page.computeRowTerm(slab, base, slot));
+            registerRow(Page.getKey(slab, base, slot));
+        }
+        return endSlot - firstSlot;
+    }
+
+    private void searchAndAddDeltas(long[] deltas, int offset, int count) {
         lookup.reserveHints(rowCount);
         lookup.setKeys(deltas, offset, count);
         lookup.locateRows(lowerBounds, directories, directoryCount);
@@ -128,6 +168,7 @@ final class PositionTable {
             instrumentIndex.addRow(RowKey.getAccountId(key), RowKey.getInstrumentId(key));
         }
         membershipDigest = RowDigest.addTerms(membershipDigest, RowDigest.computeMembershipTerm(key));
+        maxKey = Math.max(maxKey, key);
         rowCount++;
     }
 

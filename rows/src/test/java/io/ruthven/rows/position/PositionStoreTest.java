@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -26,6 +27,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -300,6 +302,56 @@ class PositionStoreTest {
         updateRows.accept(1);
         assertThat(copyAllRows(compacted)).hasSize(rowCount).isEqualTo(expectedRows);
         assertThat(table.findBalance(RowKey.pack(1, rowCount))).isEqualTo(new Balance(2L * rowCount, 0, 0, 1, 0));
+    }
+
+    /** Ascending rows are appended: to pages that snapshots pin, to pages of long rows, and after removals. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 120})
+    void appendsAscendingRowsBetweenOtherChanges(int cashBitCount) {
+        PositionStore store = new PositionStore(new PositionSettings(2, 256, 100), Runnable::run);
+        List<OpenSnapshot> snapshots = new ArrayList<>();
+        for (int accountId = 1; accountId <= 3000; accountId++) {
+            for (int instrumentId = 1; instrumentId <= 20; instrumentId += random.nextInt(4)) {
+                BigInteger cash = generateValue(cashBitCount);
+                Balance delta = new Balance(
+                        generateValue(50).longValue(), cash.shiftRight(64).longValue(), cash.longValue(), 7, 7);
+                addDelta(
+                        store,
+                        random.nextInt(50) == 0 ? 1 + random.nextInt(accountId) : accountId,
+                        instrumentId,
+                        delta);
+            }
+            if (accountId % 700 == 0) {
+                removeRandomRows(store, 90);
+                snapshots.add(new OpenSnapshot(store.takeSnapshot(), toRows(model)));
+            }
+        }
+
+        snapshots.forEach(PositionStoreTest::verifyAndClose);
+        try (PositionSnapshot snapshot = store.takeSnapshot().join()) {
+            ByteWriter encoded = new ByteWriter();
+            snapshot.encodeRows(0, (int) snapshot.getRowCount(), encoded);
+            assertThat(encoded.toByteArray()).isEqualTo(encodeRows(toRows(model)));
+            assertThat(snapshot.getSummary(0)).isEqualTo(snapshot.recomputeSummary(0));
+        }
+        assertThat(findAccounts(store, 3))
+                .isEqualTo(model.keySet().stream()
+                        .filter(key -> RowKey.getInstrumentId(key) == 3)
+                        .mapToInt(RowKey::getAccountId)
+                        .toArray());
+    }
+
+    @Test
+    void scanCompletesWithoutAWorker() {
+        PositionStore store = new PositionStore(PositionSettings.createSmall(3), task -> {});
+        addRandomDeltas(store, 30_000);
+        List<Row> scanned = new ArrayList<>();
+        Consumer<DatedRows> consumer = rows -> scanned.addAll(toRows(rows.getRows()));
+
+        assertThat(store.startScan(() -> consumer).get()).hasSize(3);
+
+        scanned.sort(Comparator.comparingLong(Row::key));
+        assertThat(scanned).isEqualTo(toRows(model));
     }
 
     @Test

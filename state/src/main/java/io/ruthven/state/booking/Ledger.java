@@ -83,9 +83,7 @@ public final class Ledger {
         Genesis genesis = catalogs.getLog().getGenesis();
         long hashSeed = genesis == null ? 0 : genesis.hashSeed();
         OverflowGuard book = new OverflowGuard(positions, catalogs, hashSeed);
-        catalogs.getReference().getAccounts().forEach(book::defineAccount);
-        catalogs.getReference().getInstruments().forEach(book::restoreInstrument);
-        book.scanRows(!catalogs.getLog().hasFeature(Feature.ROW_DIGESTS));
+        book.restoreTables(catalogs.getReference(), !catalogs.getLog().hasFeature(Feature.ROW_DIGESTS));
         for (BookedAction<Split> split : catalogs.getReference().getActions().getAllSplits()) {
             book.raiseBoundaryDate(split.action().instrumentId(), split.getEpochDay());
         }

@@ -87,6 +87,10 @@ public final class ReferenceCatalog {
         return accounts.values();
     }
 
+    public int[] copyAccountIds() {
+        return accounts.copyKeys();
+    }
+
     public void putInstrument(Instrument instrument) {
         instruments = instruments.put(instrument.id(), instrument);
         scaleCache = scaleCache.ensureCapacity(instruments.values().size());

@@ -1,6 +1,5 @@
 package io.ruthven.state.booking.context;
 
-import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.RowBatch;
@@ -11,9 +10,9 @@ import io.ruthven.rows.collection.KeyIndexer;
 import io.ruthven.rows.position.Balance;
 import io.ruthven.rows.position.DatedRows;
 import io.ruthven.rows.position.PositionStore;
-import io.ruthven.rows.position.RowDates;
 import io.ruthven.state.catalog.BucketDigests;
 import io.ruthven.state.catalog.Catalogs;
+import io.ruthven.state.catalog.ReferenceCatalog;
 import io.ruthven.state.catalog.ShardCatalog;
 import io.ruthven.state.catalog.SliceAllowances;
 import io.ruthven.state.prepare.FillEffects;
@@ -23,6 +22,7 @@ import io.ruthven.state.prepare.ReferenceView;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,28 +76,34 @@ public final class OverflowGuard {
         accountIds.addKey(account.id());
     }
 
-    /** Defines an instrument of a restored state, before {@link #scanRows}. */
-    public void restoreInstrument(Instrument instrument) {
+    /**
+     * Fills the empty tables from the catalog and the rows, which the workers scan meanwhile. If {@code addsDigests},
+     * the digests must be 0.
+     */
+    public void restoreTables(ReferenceCatalog catalog, boolean addsDigests) {
+        catalog.getInstruments().forEach(this::restoreInstrument);
+        Supplier<List<RestoredRows>> scan = positions.startScan(() -> new RestoredRows(instrumentIds, addsDigests));
+        accountIds.addKeys(catalog.copyAccountIds());
+        scan.get().forEach(this::includeRestoredRows);
+    }
+
+    private void restoreInstrument(Instrument instrument) {
         instruments.defineInstrument(instrument);
         if (shards != null && shards.hasRows(instrument.id())) {
             instruments.markHasRows(instrumentIds.findIndex(instrument.id()));
         }
     }
 
-    /** Sets each instrument's bounds to the largest magnitudes among its rows. If {@code addsDigests}, these must be 0. */
-    public void scanRows(boolean addsDigests) {
-        positions.scanRows(datedRows -> {
-            includeRows(datedRows);
-            RowBatch rows = datedRows.getRows();
-            for (int row = 0; addsDigests && row < rows.getRowCount(); row++) {
-                digests.addAmounts(
-                        rows.getAccountId(row),
-                        rows.getInstrumentId(row),
-                        rows.getQuantity(row),
-                        rows.getCashHigh(row),
-                        rows.getCashLow(row));
+    private void includeRestoredRows(RestoredRows rows) {
+        rows.requireKnownInstruments();
+        rows.addDigestsTo(digests);
+        for (int index = 0; index < instrumentIds.getIndexCount(); index++) {
+            if (rows.hasRows(index)) {
+                includeMagnitudes(index, rows.getQuantityMagnitude(index), rows.getCashMagnitude(index));
+                instruments.raiseBoundaryDate(index, rows.getLatestOpeningDay(index));
+                maxOpeningEpochDay = Math.max(maxOpeningEpochDay, rows.getLatestOpeningDay(index));
             }
-        });
+        }
     }
 
     public void removeInstrument(int instrumentId) {
@@ -324,32 +330,28 @@ public final class OverflowGuard {
     private void countBoundFailure(int instrumentId) {
         int remainingCount = failuresUntilRecompute.getOrDefault(instrumentId, MIN_FAILURES_PER_RECOMPUTE) - 1;
         if (remainingCount == 0) {
-            instruments.resetBounds(instrumentIds.findIndex(instrumentId));
+            int index = instrumentIds.findIndex(instrumentId);
+            instruments.resetBounds(index);
             remainingCount = MIN_FAILURES_PER_RECOMPUTE;
-            for (DatedRows rows : rowReader.findInstrumentRows(instrumentId)) {
-                includeRows(rows);
+            for (DatedRows datedRows : rowReader.findInstrumentRows(instrumentId)) {
+                RowBatch rows = datedRows.getRows();
+                for (int row = 0; row < rows.getRowCount(); row++) {
+                    includeMagnitudes(index, getMagnitude(rows.getQuantity(row)), getMagnitude(rows.getCashHigh(row)));
+                }
                 remainingCount += rows.getRowCount();
             }
         }
         failuresUntilRecompute.put(instrumentId, remainingCount);
     }
 
-    private void includeRows(DatedRows datedRows) {
-        RowBatch rows = datedRows.getRows();
-        for (int row = 0; row < rows.getRowCount(); row++) {
-            int index = instrumentIds.findIndex(rows.getInstrumentId(row));
-            if (index == KeyIndexer.NO_INDEX) {
-                throw new MalformedDataException("row of unknown instrument " + rows.getInstrumentId(row));
-            }
-            instruments.markHasRows(index);
-            instruments.setBounds(
-                    index,
-                    Math.max(instruments.getQuantityBound(index), computeInitialBound(rows.getQuantity(row))),
-                    Math.max(instruments.getCashBound(index), computeInitialBound(rows.getCashHigh(row))));
-            if (RowDates.opensAfter(datedRows.getFirstTradeDate(row), 0)) {
-                raiseOpeningDate(rows.getInstrumentId(row), RowDates.getEpochDay(datedRows.getFirstTradeDate(row)));
-            }
-        }
+    /** Makes the bounds of the instrument at {@code index} cover a row that already exists. */
+    private void includeMagnitudes(int index, long quantityMagnitude, long cashMagnitude) {
+        long allowance = instruments.getAllowance();
+        instruments.markHasRows(index);
+        instruments.setBounds(
+                index,
+                Math.max(instruments.getQuantityBound(index), addSaturated(allowance, quantityMagnitude)),
+                Math.max(instruments.getCashBound(index), addSaturated(allowance, cashMagnitude)));
     }
 
     private RowTotal readTotal(Delta delta) {
@@ -366,10 +368,6 @@ public final class OverflowGuard {
                 index,
                 addSaturated(instruments.getQuantityBound(index), quantityMagnitude),
                 addSaturated(instruments.getCashBound(index), cashMagnitude));
-    }
-
-    private long computeInitialBound(long word) {
-        return addSaturated(instruments.getAllowance(), getMagnitude(word));
     }
 
     static long addSaturated(long bound, long magnitude) {
