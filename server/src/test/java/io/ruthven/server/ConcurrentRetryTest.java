@@ -128,6 +128,7 @@ class ConcurrentRetryTest {
                 new HistorySettings(32 << 10, 4096, 256, 4000),
                 small.positions(),
                 small.cuts(),
+                small.feed(),
                 small.maxConnections(),
                 0,
                 0,

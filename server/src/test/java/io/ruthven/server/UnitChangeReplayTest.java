@@ -19,6 +19,7 @@ import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.server.sequencer.apply.EntryPayload;
 import io.ruthven.server.sequencer.context.ReplicaListener;
+import io.ruthven.server.settings.FeedLimits;
 import io.ruthven.server.settings.ReplicaSettings;
 import io.ruthven.server.store.StoreSettings;
 import io.ruthven.storage.file.IoPacer;
@@ -132,7 +133,8 @@ class UnitChangeReplayTest {
                 ReplicaSettings.parse(results == null ? Map.of() : Map.of("unit_change_results", results), 1, false);
         StoreSettings store =
                 StoreSettings.TINY.withUnitChangeResults(parsed.store().unitChangeResults());
-        return ReplicaSettings.createSmall(RAFT_SETTINGS, replicaId, 100_000, store, HistorySettings.TINY)
+        return ReplicaSettings.createSmall(
+                        RAFT_SETTINGS, replicaId, 100_000, store, HistorySettings.TINY, FeedLimits.DEFAULT)
                 .withMaxStateMachineVersion(2);
     }
 }

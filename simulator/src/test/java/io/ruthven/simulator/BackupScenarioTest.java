@@ -27,6 +27,7 @@ import io.ruthven.server.security.Principal;
 import io.ruthven.server.security.PrincipalRegistry;
 import io.ruthven.server.security.Role;
 import io.ruthven.server.sequencer.context.ReplicaListener;
+import io.ruthven.server.settings.FeedLimits;
 import io.ruthven.server.settings.ReplicaSettings;
 import io.ruthven.server.store.Backup;
 import io.ruthven.server.store.BackupDownload;
@@ -431,7 +432,8 @@ class BackupScenarioTest {
         Replica unused = new Replica(
                 1,
                 config,
-                ReplicaSettings.createSmall(RaftSettings.DEFAULT, 1, 40, store, HistorySettings.TINY),
+                ReplicaSettings.createSmall(
+                        RaftSettings.DEFAULT, 1, 40, store, HistorySettings.TINY, FeedLimits.DEFAULT),
                 startProcess("restored"),
                 disk,
                 ByteBuffer.allocate(ResumeRecord.SIZE_BYTES),

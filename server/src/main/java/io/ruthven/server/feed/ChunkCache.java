@@ -1,5 +1,6 @@
 package io.ruthven.server.feed;
 
+import io.ruthven.server.settings.FeedLimits;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,6 +1,7 @@
 package io.ruthven.server.feed;
 
 import io.ruthven.protocol.feed.FeedEvent;
+import io.ruthven.server.settings.FeedLimits;
 import io.ruthven.state.feed.ChangeExtractor;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryCursor;

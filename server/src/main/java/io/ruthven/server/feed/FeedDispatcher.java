@@ -5,6 +5,7 @@ import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.runtime.Clock;
 import io.ruthven.server.feed.ScanScheduler.Outcome;
 import io.ruthven.server.feed.ScanScheduler.Scan;
+import io.ruthven.server.settings.FeedLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;

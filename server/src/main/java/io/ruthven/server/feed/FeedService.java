@@ -11,6 +11,7 @@ import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
 import io.ruthven.server.sequencer.apply.Applier;
 import io.ruthven.server.sequencer.apply.ReadBarriers;
+import io.ruthven.server.settings.FeedLimits;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.catalog.LogState;
 import java.util.concurrent.Executor;
@@ -27,6 +28,7 @@ public final class FeedService {
     private static final long HEARTBEAT_INTERVAL_NS = 50_000_000;
     private static final int MAX_SUBSCRIBER_COUNT = 1024;
 
+    private final FeedLimits limits;
     private final Platform platform;
     private final EventLoop loop;
     private final ReplicatedLog raft;
@@ -43,7 +45,14 @@ public final class FeedService {
     private boolean isPaused;
     private boolean isHeartbeatPending;
 
-    public FeedService(Platform platform, EventLoop loop, ReplicatedLog raft, Applier applier, ReadBarriers barriers) {
+    public FeedService(
+            FeedLimits limits,
+            Platform platform,
+            EventLoop loop,
+            ReplicatedLog raft,
+            Applier applier,
+            ReadBarriers barriers) {
+        this.limits = limits;
         this.platform = platform;
         this.loop = loop;
         this.raft = raft;
@@ -163,10 +172,10 @@ public final class FeedService {
     private FeedDispatcher getDispatcher() {
         if (dispatcher == null) {
             dispatcher = new FeedDispatcher(
-                    FeedLimits.DEFAULT,
+                    limits,
                     platform.getClock(),
                     platform.startWorkerPool("feed", 1),
-                    platform.startLowPriorityPool("feed-scan", FeedLimits.DEFAULT.scanThreadCount()),
+                    platform.startLowPriorityPool("feed-scan", limits.scanThreadCount()),
                     platform::yieldCore);
         }
         return dispatcher;

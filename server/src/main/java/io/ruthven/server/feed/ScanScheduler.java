@@ -3,6 +3,7 @@ package io.ruthven.server.feed;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Response.Failure;
+import io.ruthven.server.settings.FeedLimits;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryDeletedException;
 import java.util.ArrayDeque;

@@ -165,7 +165,7 @@ public final class Sequencer {
 
         control = new ControlService(raft, applier, proposals.getResends(), internalCommands, store, role);
         feed = new LogFeed(environment.toLearnerEnvironment(), raft, barriers::runAfterReadIndex, role::listPathIds);
-        sliceFeed = new FeedService(platform, environment.loop(), raft, applier, barriers);
+        sliceFeed = new FeedService(settings.feed(), platform, environment.loop(), raft, applier, barriers);
     }
 
     /**

@@ -32,6 +32,7 @@ public record ReplicaSettings(
         HistorySettings history,
         PositionSettings positions,
         CutSettings cuts,
+        FeedLimits feed,
         int maxConnections,
         long pretouchBytes,
         int warmUpRoundCount,
@@ -62,6 +63,7 @@ public record ReplicaSettings(
                 PositionSettings.createDefault(
                         values.takeInt("shards", clamp(coreCount * 3 / 8, 1, 4), 1, PositionSettings.MAX_SHARD_COUNT)),
                 CutSettings.createDefault(values.takeInt("render_threads", clamp(coreCount / 2, 1, 8), 1, 64)),
+                FeedLimits.DEFAULT,
                 values.takeInt("max_connections", 4096, 1, 1_000_000),
                 values.takeMebibytes("pretouch_mb", hasSpareCores ? 1280 : 0, 0),
                 values.takeInt("warm_up_rounds", hasSpareCores ? 3 : 0, 0, 20),
@@ -73,7 +75,8 @@ public record ReplicaSettings(
 
     /** Returns settings that allocate almost nothing and soon reach every limit, for tests and simulation. */
     public static ReplicaSettings createSmall(RaftSettings raft, int shardCount, long checkpointCommandCount) {
-        return createSmall(raft, shardCount, checkpointCommandCount, StoreSettings.TINY, HistorySettings.TINY);
+        return createSmall(
+                raft, shardCount, checkpointCommandCount, StoreSettings.TINY, HistorySettings.TINY, FeedLimits.DEFAULT);
     }
 
     public static ReplicaSettings createSmall(
@@ -81,7 +84,8 @@ public record ReplicaSettings(
             int shardCount,
             long checkpointCommandCount,
             StoreSettings store,
-            HistorySettings history) {
+            HistorySettings history,
+            FeedLimits feed) {
         return new ReplicaSettings(
                 raft,
                 new SequencerSettings(
@@ -92,6 +96,7 @@ public record ReplicaSettings(
                 history,
                 PositionSettings.createSmall(shardCount),
                 CutSettings.createSmall(),
+                feed,
                 256,
                 0,
                 0,
@@ -116,6 +121,7 @@ public record ReplicaSettings(
                 history,
                 positions,
                 cuts,
+                feed,
                 connectionCount,
                 pretouchBytes,
                 warmUpRoundCount,

@@ -163,6 +163,7 @@ final class InMemoryCluster implements AutoCloseable {
                 new HistorySettings(1 << 20, 256 << 10, 1 << 15),
                 new PositionSettings(2, 4096, settings.positions().batchSize()),
                 CutSettings.createSmall(),
+                settings.feed(),
                 256,
                 0,
                 0,

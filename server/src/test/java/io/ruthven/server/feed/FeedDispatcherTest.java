@@ -25,6 +25,7 @@ import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.rows.position.PositionSettings;
 import io.ruthven.rows.position.PositionStore;
 import io.ruthven.runtime.Clock;
+import io.ruthven.server.settings.FeedLimits;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.feed.ChangeExtractor;
 import io.ruthven.state.history.FillHistory;

@@ -16,6 +16,7 @@ import io.ruthven.protocol.handshake.Token;
 import io.ruthven.server.security.Principal;
 import io.ruthven.server.security.PrincipalRegistry;
 import io.ruthven.server.security.Role;
+import io.ruthven.server.settings.FeedLimits;
 import io.ruthven.server.settings.ReplicaSettings;
 import io.ruthven.server.store.StoreSettings;
 import io.ruthven.simulator.model.ReferenceModel;
@@ -170,7 +171,7 @@ public final class SimulatedCluster {
     }
 
     public boolean isSharded() {
-        return !shards.isEmpty();
+        return !topology.shards().isEmpty();
     }
 
     public List<SimulatedShardServer> getShards() {
@@ -297,6 +298,7 @@ public final class SimulatedCluster {
                 getRandom().nextInt(MAX_SHARD_COUNT) + 1,
                 checkpointCommandCount,
                 archive == null ? StoreSettings.TINY : StoreSettings.TINY.withArchive(archive),
-                historySettings);
+                historySettings,
+                isSharded() && getRandom().nextInt(4) > 0 ? FeedLimits.TINY : FeedLimits.DEFAULT);
     }
 }

@@ -1,4 +1,4 @@
-package io.ruthven.server.feed;
+package io.ruthven.server.settings;
 
 /**
  * The sizes by which the feed divides its work. Tests use small ones.
@@ -7,25 +7,28 @@ package io.ruthven.server.feed;
  * @param scanPositionCount a scan ends at a multiple of this, so that late subscribers need the same chunks
  * @param tailPositionCount a subscriber this close to the applied position never waits for the scan threads
  */
-record FeedLimits(int chunkBytes, int scanPositionCount, int tailPositionCount, int scanThreadCount) {
-    static final FeedLimits DEFAULT = new FeedLimits(512 << 10, 1 << 18, 1 << 16, 4);
+public record FeedLimits(int chunkBytes, int scanPositionCount, int tailPositionCount, int scanThreadCount) {
+    public static final FeedLimits DEFAULT = new FeedLimits(512 << 10, 1 << 18, 1 << 16, 4);
+
+    /** Reaches scans, cache eviction and commands of several pages within a few hundred records. */
+    public static final FeedLimits TINY = new FeedLimits(300, 64, 16, 2);
 
     /** A page ends with the chunk that takes it above this size. */
-    int getPageBytes() {
+    public int getPageBytes() {
         return 2 * chunkBytes;
     }
 
     /** A scan ends early with the chunk that takes it above this size. */
-    long getScanBytes() {
+    public long getScanBytes() {
         return 32L * chunkBytes;
     }
 
-    long getCacheBytes() {
+    public long getCacheBytes() {
         return 4 * getScanBytes();
     }
 
     /** A chunk is kept for the subscribers that are at most this many positions before it. */
-    long getSharingDistance() {
+    public long getSharingDistance() {
         return 8L * scanPositionCount;
     }
 }
