@@ -51,6 +51,21 @@ final class KeptCuts {
         evictCuts();
     }
 
+    /**
+     * Returns the size of the kept cuts once the next one is rendered. Returns 0 while a cut renders, and if the next
+     * one reuses the memory of an evicted cut.
+     *
+     * @param firstCutBytes the estimate of a cut's size until one has been rendered
+     */
+    long predictGrownBytes(long firstCutBytes) {
+        if (cuts.isEmpty()) {
+            return firstCutBytes;
+        }
+        long grownBytes = sumBytes() + newestRenderedBytes;
+        boolean evictsCut = cuts.size() > 1 && exceedsLimit(cuts.size() + 1, grownBytes);
+        return evictsCut || cuts.lastKey() > newestRenderedPosition ? 0 : grownBytes;
+    }
+
     @Nullable
     HeldPiece findPiece(long position, int slice) {
         Cut cut = cuts.get(position);
@@ -64,13 +79,16 @@ final class KeptCuts {
     }
 
     private void evictCuts() {
-        while (!cuts.isEmpty() && cuts.firstKey() < newestRenderedPosition && exceedsLimit()) {
+        while (!cuts.isEmpty() && cuts.firstKey() < newestRenderedPosition && exceedsLimit(cuts.size(), sumBytes())) {
             cuts.pollFirstEntry().getValue().pieces.values().forEach(RenderedPiece::release);
         }
     }
 
-    private boolean exceedsLimit() {
-        return cuts.size() > settings.maxKeptCutCount()
-                || cuts.values().stream().mapToLong(cut -> cut.byteCount).sum() > settings.maxKeptCutBytes();
+    private boolean exceedsLimit(int cutCount, long byteCount) {
+        return cutCount > settings.maxKeptCutCount() || byteCount > settings.maxKeptCutBytes();
+    }
+
+    private long sumBytes() {
+        return cuts.values().stream().mapToLong(cut -> cut.byteCount).sum();
     }
 }

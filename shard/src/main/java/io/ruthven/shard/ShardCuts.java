@@ -1,6 +1,7 @@
 package io.ruthven.shard;
 
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.protocol.Slabs;
 import io.ruthven.protocol.command.RegisterShard;
 import io.ruthven.protocol.cut.PartPool;
 import io.ruthven.protocol.slice.SlicePiece;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,13 +26,19 @@ import org.slf4j.LoggerFactory;
 final class ShardCuts {
     private static final Logger LOG = LoggerFactory.getLogger(ShardCuts.class);
 
+    /** A row takes about 40 bytes in a page and 10 in a cut. */
+    private static final int PAGE_BYTES_PER_CUT_BYTE = 4;
+
     private final EventLoop loop;
     private final SliceAssignment assignment;
     private final DivergedCopies diverged;
     private final KeptCuts keptCuts;
+    private final Executor renderWorkers;
+    private final PartPool pool;
     private final PieceRenderer renderer;
     private final CutReporter.Context reportContext;
     private final RootAudit audit;
+    private long reservedBytes;
 
     ShardCuts(
             RuthvenClient client,
@@ -43,17 +51,27 @@ final class ShardCuts {
         this.assignment = assignment;
         this.diverged = diverged;
         keptCuts = new KeptCuts(settings);
-        renderer = new PieceRenderer(
-                platform.startLowPriorityPool("render", settings.renderThreadCount()),
-                settings.renderThreadCount(),
-                new PartPool(settings.maxKeptCutBytes()),
-                platform::yieldCore);
+        renderWorkers = platform.startLowPriorityPool("render", settings.renderThreadCount());
+        pool = new PartPool(settings.maxKeptCutBytes());
+        renderer = new PieceRenderer(renderWorkers, settings.renderThreadCount(), pool, platform::yieldCore);
         reportContext = new CutReporter.Context(loop, client::submit, registration, diverged);
         audit = new RootAudit(client, registration.shardId(), diverged);
     }
 
     KeptCuts getKeptCuts() {
         return keptCuts;
+    }
+
+    /**
+     * Allocates the slabs of the next cut in the background, for rows in {@code pageBytes} of pages. A render that
+     * allocates them takes at least 1.5 times as long; see journal/design/shard-heap.md.
+     */
+    void reserveNextCut(long pageBytes) {
+        long byteCount = keptCuts.predictGrownBytes(pageBytes / PAGE_BYTES_PER_CUT_BYTE);
+        if (byteCount >= reservedBytes + Slabs.BYTES) {
+            reservedBytes = byteCount;
+            renderWorkers.execute(() -> pool.reserveSlabs(byteCount));
+        }
     }
 
     /** Takes ownership of {@code snapshots}, by slice. {@code onRendered} runs on the loop once all are closed. */

@@ -40,7 +40,10 @@ final class ShardService {
         keptCuts = cuts.getKeptCuts();
         SliceCopies copies =
                 new SliceCopies(client.getPlatform(), loop, settings.rowThreadCount(), assignment, diverged);
-        applier = new FeedApplier(client, registration, assignment, copies, cuts, this::answerWaitingRequests);
+        applier = new FeedApplier(client, registration, assignment, copies, cuts, () -> {
+            answerWaitingRequests();
+            cuts.reserveNextCut(copies.getPageBytes());
+        });
     }
 
     Watermark getAppliedWatermark() {

@@ -43,6 +43,11 @@ final class SliceCopies {
         }
     }
 
+    /** Returns the memory of all rows. Thread-safe. */
+    long getPageBytes() {
+        return threads.stream().mapToLong(thread -> thread.pool.getAllocatedBytes()).sum();
+    }
+
     /**
      * Applies the changes of {@code page} and, at a marker, compares each copy with the voters' digest. Then it calls
      * {@code onApplied} on the loop, in the order of the pages.

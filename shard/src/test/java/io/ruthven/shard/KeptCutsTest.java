@@ -54,6 +54,20 @@ class KeptCutsTest {
         assertThat(listKeptPositions()).containsExactly(2L);
     }
 
+    @Test
+    void predictsGrowthBetweenCutsUntilOneIsEvicted() {
+        assertThat(cuts.predictGrownBytes(35)).isEqualTo(35);
+        addCut(1);
+        assertThat(cuts.predictGrownBytes(35)).isZero();
+        cuts.recordRendered(1, 40);
+        assertThat(cuts.predictGrownBytes(35)).isEqualTo(80);
+
+        addCut(2);
+        cuts.recordRendered(2, 40);
+
+        assertThat(cuts.predictGrownBytes(35)).isZero();
+    }
+
     private RenderedPiece addCut(long position) {
         RenderedPiece piece = renderer.renderSlice(new Slice(new PagePool()).takeSnapshot());
         cuts.addCut(position, 1, Map.of(0, piece));

@@ -33,9 +33,9 @@ public final class PartPool {
         maxFreeSlabCount = maxFreeBytes / Slabs.BYTES;
     }
 
-    /** Allocates free slabs of up to {@code byteCount} bytes, so that the first cut does not wait for their page faults. */
+    /** Grows the pool, with its slabs in use, to {@code byteCount} bytes, so that a cut does not wait for page faults. */
     public void reserveSlabs(long byteCount) {
-        for (long count = Math.min(maxFreeSlabCount, byteCount / Slabs.BYTES); count > 0; count--) {
+        while (canGrowWithin(byteCount)) {
             addSlab(Slabs.allocateSlab());
         }
     }
@@ -68,6 +68,10 @@ public final class PartPool {
         } else if (freeSlabs.size() < maxFreeSlabCount) {
             freeSlabs.push(slab);
         }
+    }
+
+    private synchronized boolean canGrowWithin(long byteCount) {
+        return freeSlabs.size() < maxFreeSlabCount && freeSlabs.size() + partCounts.size() < byteCount / Slabs.BYTES;
     }
 
     private synchronized void addSlab(byte[] slab) {

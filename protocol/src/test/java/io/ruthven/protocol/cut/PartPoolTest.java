@@ -3,6 +3,7 @@ package io.ruthven.protocol.cut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.Sha256;
+import io.ruthven.protocol.Slabs;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -31,6 +32,23 @@ class PartPoolTest {
                 pool.recyclePart(part);
             }
         }
+    }
+
+    @Test
+    void reservationCountsFreeSlabsAndThoseInUse() {
+        List<CutPart> parts = new ArrayList<>(List.of(pool.copyPart(source, 0, 200_000)));
+        long initialBytes = Slabs.getAllocatedBytes();
+
+        pool.reserveSlabs(2L * Slabs.BYTES);
+        pool.reserveSlabs(3L * Slabs.BYTES);
+        long reservedBytes = Slabs.getAllocatedBytes();
+        while (parts.size() < 60) {
+            parts.add(pool.copyPart(source, 0, 200_000));
+        }
+
+        assertThat((reservedBytes - initialBytes) / Slabs.BYTES).isEqualTo(2);
+        assertThat(Slabs.getAllocatedBytes()).isEqualTo(reservedBytes);
+        parts.forEach(pool::recyclePart);
     }
 
     @Test

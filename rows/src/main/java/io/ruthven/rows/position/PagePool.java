@@ -46,6 +46,12 @@ public final class PagePool {
     private byte[][] slabs = new byte[0][];
     private long epoch = 1;
     private long newestPinnedEpoch;
+    private volatile long allocatedBytes;
+
+    /** Returns the size of all slabs that this pool has ever allocated. May be called on any thread. */
+    public long getAllocatedBytes() {
+        return allocatedBytes;
+    }
 
     byte[] getSlab(int pageId) {
         return slabs[Page.getSlabIndex(pageId)];
@@ -153,11 +159,13 @@ public final class PagePool {
         slabs = Arrays.copyOf(slabs, keptCount);
     }
 
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only one thread writes.
     private void addSlab() {
         int slabIndex = slabs.length;
         int pageCount = slabIndex == 0 ? 1 : Math.min(MAX_PAGES_PER_SLAB, 4 * slabs[slabIndex - 1].length / Page.BYTES);
         slabs = Arrays.copyOf(slabs, slabIndex + 1);
         slabs[slabIndex] = pageCount == MAX_PAGES_PER_SLAB ? Slabs.allocateSlab() : new byte[pageCount * Page.BYTES];
+        allocatedBytes += slabs[slabIndex].length;
         for (int index = pageCount - 1; index >= 0; index--) {
             freePages.push(Page.getId(slabIndex, index));
         }
