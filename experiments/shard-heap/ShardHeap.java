@@ -79,6 +79,7 @@ public final class ShardHeap {
                     .totalCpuDuration()
                     .orElseThrow()
                     .toNanos();
+            long startJitMs = ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
             long startNs = System.nanoTime();
             List<RenderedPiece> pieces = new ArrayList<>();
             for (Slice slice : slices) {
@@ -94,10 +95,11 @@ public final class ShardHeap {
             cutBytes = pieces.stream().mapToLong(RenderedPiece::getByteCount).sum();
             keptCuts.add(pieces);
             System.out.printf(
-                    "cut %d: ms=%d cpu_ms=%d cut_mib=%d new_slabs_mib=%d%n",
+                    "cut %d: ms=%d cpu_ms=%d jit_ms=%d cut_mib=%d new_slabs_mib=%d%n",
                     cut,
                     (System.nanoTime() - startNs) / 1_000_000,
                     cpuNs / 1_000_000,
+                    ManagementFactory.getCompilationMXBean().getTotalCompilationTime() - startJitMs,
                     cutBytes >> 20,
                     (Slabs.getAllocatedBytes() - slabBytes) >> 20);
         }

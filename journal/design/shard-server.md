@@ -43,6 +43,7 @@ the starved runs, markers waited up to 370 ms, against 30 ms. Account reads on s
 This did not rescue the original case: 20 million rows in 256 slices still exhaust 2,200 MB at the second cut, so copy-on-write was not its
 main cause. The suspect is granularity, by arithmetic and not by a heap dump: a slice grows in slabs of 4 MiB, and 78,000 rows in half-full pages just fill
 its first. Smaller slabs for the first megabytes of a slice would fix that, but the collector would copy them; that was not measured.
+[shard-heap.md](shard-heap.md) has the later measurement and the fix.
 
 ## Which cuts a late server renders
 

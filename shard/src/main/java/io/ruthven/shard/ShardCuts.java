@@ -64,7 +64,7 @@ final class ShardCuts {
 
     /**
      * Allocates the slabs of the next cut in the background, for rows in {@code pageBytes} of pages. A render that
-     * allocates them takes at least 1.5 times as long; see journal/design/shard-heap.md.
+     * allocates them takes up to 1.6 times as long; see journal/design/shard-heap.md.
      */
     void reserveNextCut(long pageBytes) {
         long byteCount = keptCuts.predictGrownBytes(pageBytes / PAGE_BYTES_PER_CUT_BYTE);

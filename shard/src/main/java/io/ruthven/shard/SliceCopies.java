@@ -45,7 +45,9 @@ final class SliceCopies {
 
     /** Returns the memory of all rows. Thread-safe. */
     long getPageBytes() {
-        return threads.stream().mapToLong(thread -> thread.pool.getAllocatedBytes()).sum();
+        return threads.stream()
+                .mapToLong(thread -> thread.pool.getAllocatedBytes())
+                .sum();
     }
 
     /**
