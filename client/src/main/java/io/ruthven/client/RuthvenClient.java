@@ -340,7 +340,17 @@ public final class RuthvenClient implements AutoCloseable {
 
     /** Returns which shard servers hold each slice, or {@link SliceMap#UNSHARDED}. Not allowed for a gateway. */
     public CompletableFuture<Versioned<SliceMap>> getSliceMap() {
-        return runQuery(new Query.SliceMap(), 0, bytes -> SliceMap.decode(new ByteReader(bytes)));
+        return query(new Query.SliceMap()).handle((answer, error) -> {
+            if (answer != null) {
+                return new Versioned<>(answer.position(), SliceMap.decode(new ByteReader(answer.value())));
+            }
+            RequestFailedException failure = RequestFailedException.fromCause(error);
+            if (failure.getCode() != ErrorCode.MALFORMED_REQUEST) {
+                throw failure;
+            }
+            // A replica of release 0.3.0 lacks the query, and serves only an unsharded cluster.
+            return new Versioned<>(0, SliceMap.UNSHARDED);
+        });
     }
 
     /** Returns the encoded answer to any query. Every query but a position read is linearizable. */

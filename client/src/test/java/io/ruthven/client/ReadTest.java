@@ -11,6 +11,7 @@ import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.handshake.Token;
+import io.ruthven.protocol.slice.SliceMap;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.ReadBarrier;
@@ -26,6 +27,17 @@ import org.junit.jupiter.api.Test;
 class ReadTest {
     private final ScriptedCluster cluster = new ScriptedCluster();
     private final RuthvenClient client = cluster.connectClient(ClientSettings.DEFAULT);
+
+    @Test
+    void replicaWithoutTheSliceMapQueryIsUnsharded() {
+        var map = client.getSliceMap();
+        cluster.takeCall().sendFailure(ErrorCode.MALFORMED_REQUEST);
+        assertThat(map).isCompletedWithValue(new Versioned<>(0, SliceMap.UNSHARDED));
+
+        var forbidden = client.getSliceMap();
+        cluster.takeCall().sendFailure(ErrorCode.FORBIDDEN);
+        assertThat(forbidden).isCompletedExceptionally();
+    }
 
     @Test
     void obtainsReadIndexOnceAndThenPresentsHighestPosition() {
