@@ -12,7 +12,7 @@ One machine's voters share a disk, and its packets are cheap. So three voters an
 
 Figures are single, verified runs of 6 to 10 s on two groups of virtual machines, unless stated. Their network is a tunnel, and hosts stole up
 to 4 cores, so differences below 20% mean little. Rates are sums over the generators, and latencies p50 / p99 in ms of the middle one.
-Except in the first run, cuts were taken only in the warm-up, whose backlog was dropped.
+The runs of 1,000 gateways without pacing and with pacing as built had a cut every 3 s, and the others only in the warm-up, whose backlog was dropped.
 
 ## Where the time goes
 
