@@ -86,6 +86,9 @@ public enum Reason {
     SLICE_NOT_ASSIGNED("the slice does not exist, or the shard server has no copy of it", FORBIDDEN),
     DIGEST_MISMATCH("the row digest of a slice differs from that of the voters", CONTENTS_DIFFER),
     UNDEFINED_SOURCE("the source is not defined; run 'source define' first", FORBIDDEN),
+    CUT_TOO_LARGE(
+            "an end-of-day cut has format 1, which holds about 256 million rows at 10 per account, and the book is larger; nothing was pinned, and 'cut create --cut-format 2' still exports the positions",
+            UNSUPPORTED_VERSION),
     ;
 
     private static final Reason[] VALUES = values();

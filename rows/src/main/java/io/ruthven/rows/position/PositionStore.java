@@ -89,10 +89,15 @@ public final class PositionStore {
     /** Called between the steps of a load or a replay. Drains every shard if a check is set. */
     public void checkGrowth() {
         if (growthCheck != null) {
-            growthCheck.accept(Arrays.stream(shards)
-                    .mapToLong(shard -> shard.queryNow(PositionTable::getRowCount))
-                    .sum());
+            growthCheck.accept(countRows());
         }
+    }
+
+    /** Drains every shard. */
+    public long countRows() {
+        return Arrays.stream(shards)
+                .mapToLong(shard -> shard.queryNow(PositionTable::getRowCount))
+                .sum();
     }
 
     /**
@@ -190,9 +195,7 @@ public final class PositionStore {
     public <T extends Consumer<DatedRows>> Supplier<List<T>> startScan(Supplier<T> consumerFactory) {
         CompletableFuture<List<T>> consumers = queryShards(table -> scanTable(table, consumerFactory.get()));
         return () -> {
-            for (Shard shard : shards) {
-                shard.queryNow(PositionTable::getRowCount);
-            }
+            countRows();
             return consumers.join();
         };
     }

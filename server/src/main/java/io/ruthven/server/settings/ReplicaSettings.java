@@ -104,14 +104,18 @@ public record ReplicaSettings(
     }
 
     public ReplicaSettings withMaxConnections(int count) {
-        return withLimits(count, maxStateMachineVersion);
+        return withLimits(cuts, count, maxStateMachineVersion);
     }
 
     public ReplicaSettings withMaxStateMachineVersion(int version) {
-        return withLimits(maxConnections, version);
+        return withLimits(cuts, maxConnections, version);
     }
 
-    private ReplicaSettings withLimits(int connectionCount, int version) {
+    public ReplicaSettings withCuts(CutSettings cutSettings) {
+        return withLimits(cutSettings, maxConnections, maxStateMachineVersion);
+    }
+
+    private ReplicaSettings withLimits(CutSettings cutSettings, int connectionCount, int version) {
         return new ReplicaSettings(
                 raft,
                 sequencer,
@@ -120,7 +124,7 @@ public record ReplicaSettings(
                 store,
                 history,
                 positions,
-                cuts,
+                cutSettings,
                 feed,
                 connectionCount,
                 pretouchBytes,

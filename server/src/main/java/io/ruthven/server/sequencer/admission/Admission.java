@@ -48,6 +48,7 @@ public final class Admission {
     private final AttemptFence fence;
     private final CutBatcher cutBatcher = new CutBatcher();
     private final Function<SubmittedBatch, @Nullable Failure> resourceCheck;
+    private final int maxEndOfDayPartCount;
     private final ArrayDeque<SubmissionQueue> activeQueues = new ArrayDeque<>();
     private final List<SubmissionCodec> codecs = new ArrayList<>();
     private @Nullable StateMachine resolvedState;
@@ -62,7 +63,9 @@ public final class Admission {
             Applier applier,
             ReadBarriers barriers,
             Proposals proposals,
-            Function<SubmittedBatch, @Nullable Failure> resourceCheck) {
+            Function<SubmittedBatch, @Nullable Failure> resourceCheck,
+            int maxEndOfDayPartCount) {
+        this.maxEndOfDayPartCount = maxEndOfDayPartCount;
         this.raft = raft;
         this.applier = applier;
         this.barriers = barriers;
@@ -197,6 +200,7 @@ public final class Admission {
         if (batch.startsEntry() && !proposals.canStartEntry(batch)) {
             return false;
         }
+        EndOfDayLimit.rejectOversizedPin(batch, applier.getState(), maxEndOfDayPartCount);
         if (!batch.tryRestoreResults(applier.getState())) {
             batch.failSubmission(new Failure(ErrorCode.UNAVAILABLE, "the leader cannot read the history of a retry"));
             return true;
