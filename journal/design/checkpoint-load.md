@@ -30,6 +30,8 @@ log, the ID index and the replay.
 | Rows and tables | 46.3, 49.1, 32.2 | 7.1, 7.2, 5.8 |
 | **Load** | **47.4, 50.2, 33.2** | **8.3, 8.4, 6.7** |
 
+With 10 million accounts and no rows, which resembles a sharded voter, a load takes 4.1, 3.4 and 3.8 s instead of 10.6, 9.0 and 11.7.
+
 The three changes were not timed separately. My first scan looked up every row in `KeyIndexer`, with a prefetch, and took 6.7 s of
 the workers' samples; with the flat table it takes 3.9 s, a third of that for each instrument's first lookup in each shard.
 

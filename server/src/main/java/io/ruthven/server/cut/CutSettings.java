@@ -1,6 +1,7 @@
 package io.ruthven.server.cut;
 
 import io.ruthven.protocol.cut.CutManifest;
+
 /**
  * Limits of a {@link CutService}.
  *
@@ -13,14 +14,20 @@ import io.ruthven.protocol.cut.CutManifest;
  * @param maxEndOfDayPartCount the limit of format 1, at which the leader refuses to pin a cut; only tests lower it
  */
 public record CutSettings(
-        int renderParallelism, int maxCutsInProgress, int maxRenderBacklog, int maxCachedCuts, long maxCacheBytes, int maxEndOfDayPartCount) {
+        int renderParallelism,
+        int maxCutsInProgress,
+        int maxRenderBacklog,
+        int maxCachedCuts,
+        long maxCacheBytes,
+        int maxEndOfDayPartCount) {
     public static CutSettings createDefault(int renderParallelism) {
         return new CutSettings(
                 renderParallelism,
                 8,
                 32,
                 32,
-                Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 10), CutManifest.MAX_PART_COUNT);
+                Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 10),
+                CutManifest.MAX_PART_COUNT);
     }
 
     /** Returns settings that evict and rebuild often, for tests and simulation. */

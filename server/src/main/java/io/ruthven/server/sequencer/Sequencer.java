@@ -142,7 +142,13 @@ public final class Sequencer {
                 store::getUnwrittenCheckpointCount,
                 throttle);
         barriers = new ReadBarriers(raft, applier, clock);
-        admission = new Admission(raft, applier, barriers, proposals, this::checkResources, settings.cuts().maxEndOfDayPartCount());
+        admission = new Admission(
+                raft,
+                applier,
+                barriers,
+                proposals,
+                this::checkResources,
+                settings.cuts().maxEndOfDayPartCount());
         internalCommands = new InternalCommandProposer(
                 raft,
                 environment.log(),

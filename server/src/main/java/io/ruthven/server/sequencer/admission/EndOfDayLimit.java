@@ -1,8 +1,8 @@
 package io.ruthven.server.sequencer.admission;
 
-import io.ruthven.protocol.command.Result;
-import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.PinEndOfDay;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.cut.CutSection;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.catalog.ReferenceCatalog;
