@@ -45,6 +45,29 @@ class PositionStoreTest {
     private final NavigableMap<Long, Balance> model = new TreeMap<>();
 
     @Test
+    void firstTradeDateIncludesQueuedDeltasAndRemovals() {
+        Queue<Runnable> tasks = new ArrayDeque<>();
+        PositionStore store = new PositionStore(PositionSettings.createSmall(2), tasks::add);
+        Map<Integer, Integer> firstDatesByAccount = new TreeMap<>();
+        for (int step = 0; step < 20_000; step++) {
+            int accountId = 1 + random.nextInt(8);
+            int choice = random.nextInt(20);
+            if (choice < 12) {
+                int tradeDate = choice == 0 ? RowDates.encodeOpening(random.nextInt(100)) : random.nextInt(100);
+                store.addDelta(accountId, 1, tradeDate, 1, 0, 0);
+                firstDatesByAccount.merge(accountId, tradeDate, Math::min);
+            } else if (choice < 14 && firstDatesByAccount.remove(accountId) != null) {
+                store.removeRows(1, new int[] {accountId});
+            } else if (choice == 14 && !tasks.isEmpty()) {
+                tasks.remove().run();
+            } else {
+                assertThat(store.findFirstTradeDate(accountId, 1))
+                        .isEqualTo(firstDatesByAccount.getOrDefault(accountId, Integer.MAX_VALUE));
+            }
+        }
+    }
+
+    @Test
     void tracksTheSizeOfItsRowsInACut() {
         PositionStore store = new PositionStore(PositionSettings.createSmall(2), Runnable::run);
         for (int round = 0; round < 8; round++) {
