@@ -1,6 +1,7 @@
 /**
  * Prepares commands for apply on any thread: {@code BatchParser} parses them, {@code FillResolver} adds what stays true
- * whatever the sequencer does meanwhile, and {@code RetryFinder} answers retries. Only this package can write those
+ * whatever the sequencer does meanwhile, including the effects of fills, first amendments and opening positions,
+ * and {@code RetryFinder} answers retries. Only this package can write those
  * stages; others read them through {@code PreparedBatch} and set its results.
  */
 @NullMarked

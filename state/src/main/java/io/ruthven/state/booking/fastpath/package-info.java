@@ -1,4 +1,4 @@
-/** Applies the bookings that certainly succeed, without allocation, and decides nothing else. Runs on the sequencer. */
+/** Applies the fills, first amendments and opening positions that certainly succeed, and decides nothing else. Runs on the sequencer. */
 @NullMarked
 package io.ruthven.state.booking.fastpath;
 
