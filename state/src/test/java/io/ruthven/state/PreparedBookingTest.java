@@ -2,6 +2,13 @@ package io.ruthven.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigDecimal;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.Retirement;
+import io.ruthven.protocol.command.Correction;
+import io.ruthven.protocol.command.Cancel;
+import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.AdvanceLogTime;
@@ -49,6 +56,35 @@ class PreparedBookingTest {
     @Test
     void stateAcrossAnUpgradeEqualsThatOfTheGeneralRules() {
         compareMachines(3, new Checkpoint());
+    }
+
+    @Test
+    void firstCorrectionAttachesAPendingCancelThatOnlyItMatches() {
+        StateFixture state = new StateFixture();
+        Execution corrected = new Execution(2, Commands.STOCK, BigDecimal.ONE, BigDecimal.ONE, 0);
+        state.requireApplied(
+                new Cancel(Commands.createId("x"), Commands.createId("a"), 2, 0, false),
+                Commands.createFill("a", "1", "1"));
+        assertThat(state.machine.getPendingCount()).isOne();
+
+        state.requireApplied(new Correction(Commands.createId("c"), Commands.createId("a"), corrected));
+
+        assertThat(state.machine.getPendingCount()).isZero();
+        assertThat(state.getNonZeroRows()).isEmpty();
+    }
+
+    @Test
+    void openingOfARetiredRowIsRejectedAfterItsInstrumentHasRowsAgain() {
+        StateFixture state = new StateFixture();
+        state.requireApplied(Commands.createFill("a", "1", "1"), Commands.createFill("b", "-1", "2"));
+        state.closeDatesBefore(1);
+        state.requireApplied(
+                new Retirement(Commands.createBackOfficeId(1, "retire"), Commands.STOCK, false, "flat"),
+                Fill.of(Commands.createId(1, "c"), 2, Commands.STOCK, BigDecimal.ONE, BigDecimal.ONE));
+
+        state.requireRejected(
+                new OpeningPosition(Commands.createBackOfficeId(1, "open"), 1, Commands.STOCK, BigDecimal.ONE, BigDecimal.ONE, "opening"),
+                Reason.ROW_HAS_BALANCE);
     }
 
     private void compareMachines(int version, Command initialCommand) {

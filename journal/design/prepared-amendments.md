@@ -1,0 +1,52 @@
+# Amendments and opening positions off the sequencer
+
+**Problem.** In 0.3.0 a cancel or correction cost the sequencer 16 µs, and a fill 0.4. With 20% amendments a cluster reached
+267,000 commands/s, or 130,000 if they named old fills. Opening positions reached 194,000/s (earlier measurements).
+
+## Where the time went
+
+`benchmarks/apply` under async-profiler, on a busy machine. An amendment took 2 µs in admission and 7 to 9.6 in apply, and
+allocated 11 to 13 KB. No single cause dominated, so trimming the general rules could not have given a factor of five.
+
+| Share of the sequencer's samples | Work |
+| --- | --- |
+| 35% | `stageOnTimeline`: streams, maps, and a correction that is staged twice |
+| 19% | Admission: futures for four lookups, of which three find nothing |
+| 10% | Finding and decoding the original again |
+| 10% | Rows and history records |
+| 9% | Looking for pending amendments, of which there are none |
+
+## Design
+
+For the first amendment of an unamended fill, the row changes and all three records depend only on the two trades and their
+instruments' units. `BookingResolver` computes them on the thread that resolves the batch, a session loop or a `prepare` thread.
+If the original is on disk, a history reader finds it and computes them, eight to a task. If it applied after the batch was
+resolved, the sequencer computes them.
+
+The sequencer checks what can have changed: both dates are open, the identity and the first revision are absent, no pending
+amendment names either trade, no split, expiry or opening follows the fill, and the bounds exclude overflow. It inserts time,
+principal and position, and appends. Every other case, and every rejection, takes the general rules, which get the original that was read.
+
+| Option | Outcome |
+| --- | --- |
+| `StatelessRules` calls `Chain`, `Delta.of`, `evaluateExecution` and the record encoders | Chosen: each rule and layout has one copy. It costs 1.8 to 2.9 µs and 2 to 3 KB on other threads, a third of it the lookup |
+| Flyweights and integer arithmetic, as for fills | Not built. It would repeat the decimal normalization and three layouts to save about 1 µs that is parallel already |
+| Prepare later amendments too | Not built. Their outcome depends on the chain's latest revision, which can change until apply |
+
+Opening positions take the same route. Their check needs the row's first trade date, for which the sequencer applied the row
+thread's whole queue. It now reads the table and compares the keys of at most 2,048 queued deltas.
+
+**Wrong guess.** The drain was taken to be the cost of a first load. It was 28% of the samples there, because each opening drains
+one delta; the general rules and admission were most of the rest. It matters between fills, where an opening drained hundreds.
+
+**Wrong guess.** Amendments were taken to limit the fault check's replay. They are 0.8% of its operations, and most are early,
+chained or repeated, so they keep the general path.
+
+MEASUREMENTS
+
+## Equality with the general rules
+
+`PreparedBookingTest` resolves, preloads and applies each batch at three random times, and hides half of the originals from memory.
+It compares results, records, digests and checkpoints with a state machine that takes no fast path: unsharded, sharded, and across
+an upgrade. Nine of the fast paths' conditions and steps were disabled in turn. The random test detected seven. A pending cancel that only the
+correction matches, and an opening of a retired row, got tests of their own.
