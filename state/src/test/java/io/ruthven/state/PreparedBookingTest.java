@@ -161,6 +161,9 @@ class PreparedBookingTest {
 
     private static FillHistory hideHalfOfMemory(FillHistory history) {
         return createProxy(FillHistory.class, (proxy, method, arguments) -> {
+            if (method.getName().equals("findCached") && isOnlyOnDisk((Long) arguments[0])) {
+                return null;
+            }
             Object result = method.invoke(history, arguments);
             return result instanceof KeyProber prober ? hideHalfOfMemory(prober) : result;
         });
@@ -171,9 +174,13 @@ class PreparedBookingTest {
                 KeyProber.class,
                 (proxy, method, arguments) -> method.getName().equals("find")
                                 && (Integer) arguments[4] == 0
-                                && Long.bitCount((Long) arguments[0]) % 2 == 0
+                                && isOnlyOnDisk((Long) arguments[0])
                         ? null
                         : method.invoke(prober, arguments));
+    }
+
+    private static boolean isOnlyOnDisk(long keyHash) {
+        return Long.bitCount(keyHash) % 2 == 0;
     }
 
     private static <T> T createProxy(Class<T> type, InvocationHandler handler) {

@@ -118,7 +118,7 @@ public final class Ledger {
      */
     public CompletableFuture<Void> findDuplicates(PreparedBatch batch) {
         rejectAmbiguousDefinitions(batch);
-        batch.prefetchBookings();
+        batch.prefetchBookingKeys();
         CompletableFuture<Void> repeats = DuplicateDetector.findDuplicates(context, batch);
         return batch.hasOnlyFills()
                 ? repeats
@@ -127,7 +127,7 @@ public final class Ledger {
 
     /** Starts the disk reads that the amendments and reversals of a parsed batch need. The future completes on the sequencer. */
     public CompletableFuture<Void> preloadChains(PreparedBatch batch) {
-        batch.prefetchBookings();
+        batch.prefetchBookingKeys();
         return ChainPreloader.preloadChains(context, batch);
     }
 

@@ -34,9 +34,14 @@ final class BookingList {
         return byCommandIndex[commandIndex];
     }
 
-    /** Loads the bookings and the index memory of their keys, with overlapping cache misses. */
-    void prefetchContents() {
+    /** Loads the index memory of the bookings' keys, with overlapping cache misses. */
+    void prefetchKeys() {
         uncheckedKeys.prefetch(hashes, hashCount);
+    }
+
+    /** Does {@link #prefetchKeys}, and loads the effects. */
+    void prefetchContents() {
+        prefetchKeys();
         long sum = 0;
         for (PreparedBooking booking : byCommandIndex) {
             sum += booking == null ? 0 : booking.prefetchContents();

@@ -97,7 +97,14 @@ public final class PreparedBatch {
         return resolution.bookings == null ? null : resolution.bookings.findBooking(index);
     }
 
-    /** Loads what the sequencer reads for the bookings of {@link #findBooking}. */
+    /** Loads what admission and preloading read for the bookings of {@link #findBooking}. */
+    public void prefetchBookingKeys() {
+        if (resolution.bookings != null) {
+            resolution.bookings.prefetchKeys();
+        }
+    }
+
+    /** Loads what apply reads for the bookings of {@link #findBooking}. */
     public void prefetchBookings() {
         if (resolution.bookings != null) {
             resolution.bookings.prefetchContents();

@@ -125,13 +125,21 @@ public final class ChainPreloader {
         if (!(booking instanceof PreparedAmendment amendment) || !context.isFirstAmendment(amendment)) {
             return false;
         }
-        if (amendment.getOriginal() != null) {
-            return hasEffects(amendment);
+        if (amendment.getOriginal() == null && context.history().mayContain(amendment.getOriginalHash())) {
+            loadOriginal(amendment);
         }
-        if (context.history().mayContain(amendment.getOriginalHash())) {
+        return amendment.getOriginal() == null || hasEffects(amendment);
+    }
+
+    /** Planning an original that has applied since the batch was resolved costs less than waking a reader. */
+    private void loadOriginal(PreparedAmendment amendment) {
+        byte[] key = amendment.getAmendment().originalId().toBytes();
+        HistoryRecord cached = context.history().findCached(amendment.getOriginalHash(), key, 0, key.length);
+        if (cached == null) {
             unreadAmendments.add(amendment);
+        } else {
+            amendment.planEffects(cached, new StatelessRules(), context.book().getReference());
         }
-        return true;
     }
 
     /** Has reader threads find and plan {@link #unreadAmendments}, and adds their tasks to {@code reads}. */
