@@ -42,7 +42,42 @@ one delta; the general rules and admission were most of the rest. It matters bet
 **Wrong guess.** Amendments were taken to limit the fault check's replay. They are 0.8% of its operations, and most are early,
 chained or repeated, so they keep the general path.
 
-MEASUREMENTS
+## Measurements
+
+A quiet 32-core machine, three runs of each version in turn. "After" has the amendment path, the opening path and the
+preparation of fills after a declined one. Three replicas share one disk. The closed-loop generator keeps 60,000 commands in flight
+and checks statuses only. It picks each original at random, so about a tenth of its amendments of recent fills are not the first.
+
+| | Before | After | Target |
+| --- | --- | --- | --- |
+| Plain fills, million/s | 3.05, 2.91, 3.84 | 3.03, 3.83, 2.97 | |
+| 20% amendments of the last 100,000 fills, thousand/s | 332, 343, 352 | 671, 743, 700 | 1,000 |
+| 20% amendments of any of 14 million fills | 147, 174, 162 | 166, 182, 168 | 500 |
+| An opening position on the sequencer, µs | 3.16, 3.12, 3.00 | 2.01, 2.06, 2.02 | |
+| The fault check's mix, 8 million commands, thousand/s | 1,105, 1,159, 1,151 | 1,269, 1,237, 1,275 | 2,000 |
+| Its last quarter | 1,342, 1,443, 1,506 | 1,564, 1,664, 1,634 | |
+
+The last two rows drive the state machine as `EntryPreparer` does, without a log or planning ahead, so they are not comparable with a
+replica's 540,000 to 630,000/s. Both versions ended with the same digests.
+
+Each change by itself, on the busy machine, from one run each. These are CPU times or shares of the sequencer's samples.
+
+| Change | Before | After |
+| --- | --- | --- |
+| Prepared amendments: admission and apply of a cancel; of a correction | 9.2; 11.6 µs | 1.3; 1.9 µs |
+| The same, per command with 20% amendments | 3.6 µs | 0.6 µs |
+| Prepared openings without a drain: their share of the fault check's mix | 17% for the drain alone | 8% in all |
+| Preparing the fills after one that the resolver declines: spans in that mix | 25% | 18% |
+LATER
+## What stands in the way
+
+- **Later amendments** still cost about 11 µs. In a profile of the closed loop they took 17% of the leader's sequencer in apply, and 25% of a follower's.
+- **Old originals** cost every replica one random read each: 100,000 reads/s at the target, or 300,000 on one shared disk. The rate did not
+  move with the sequencer's cost, which suggests the reads. The leader could put the original's 30 bytes into the log entry, so that only it reads.
+- **Opening positions** spend 63% in the row lookup: a cache miss in the page, and the scan of the queue. Looking up a batch's rows together
+  would overlap the misses. A sharded cluster still refuses them.
+- **The fault check's mix** takes 460 to 500 ns of the sequencer per command once compiled. Over 40% of that is the 2% of commands on the general
+  path, a third of it corporate actions that drain the row threads.
 
 ## Equality with the general rules
 
