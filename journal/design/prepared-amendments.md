@@ -68,7 +68,11 @@ Each change by itself, on the busy machine, from one run each. These are CPU tim
 | The same, per command with 20% amendments | 3.6 µs | 0.6 µs |
 | Prepared openings without a drain: their share of the fault check's mix | 17% for the drain alone | 8% in all |
 | Preparing the fills after one that the resolver declines: spans in that mix | 25% | 18% |
-LATER
+
+A profile of the closed loop then showed two costs of the new path itself on the leader's sequencer. Prefetching took 12%, because
+admission loaded the records' bytes too. Waking readers took over 6%, for originals that had applied between resolution and admission and
+were in memory. Admission now prefetches only keys, and plans such originals itself. The table above predates both changes.
+
 ## What stands in the way
 
 - **Later amendments** still cost about 11 µs. In a profile of the closed loop they took 17% of the leader's sequencer in apply, and 25% of a follower's.
