@@ -73,6 +73,11 @@ A profile of the closed loop then showed two costs of the new path itself on the
 admission loaded the records' bytes too. Waking readers took over 6%, for originals that had applied between resolution and admission and
 were in memory. Admission now prefetches only keys, and plans such originals itself. The table above predates both changes.
 
+`bench --amendments 20 --rate 1000000 --warm-up 7s --duration 5s` sends only first amendments, with UUIDs, and verifies them. It reached
+723,000 and 701,000/s before those two changes, and 786,000 and 703,000 after, which is within the noise. A third run of each, on a
+contended host, was stopped after 35 s. **So the target is missed even without later amendments, and that run has not been profiled.**
+One run with `--amended-fills any --rate 500000` reached 237,000/s, verified, while the shared disk completed 70,000 to 93,000 reads/s.
+
 ## What stands in the way
 
 - **Later amendments** still cost about 11 µs. In a profile of the closed loop they took 17% of the leader's sequencer in apply, and 25% of a follower's.

@@ -2,28 +2,28 @@ package io.ruthven.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.math.BigDecimal;
-import io.ruthven.protocol.command.Reason;
-import io.ruthven.protocol.command.Fill;
-import io.ruthven.protocol.command.Retirement;
-import io.ruthven.protocol.command.Correction;
-import io.ruthven.protocol.command.Cancel;
-import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.AdvanceLogTime;
 import io.ruthven.protocol.command.Amendment;
+import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.Correction;
+import io.ruthven.protocol.command.Execution;
+import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.PutAccount;
+import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Retirement;
 import io.ruthven.protocol.command.StartSharding;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.KeyProber;
 import io.ruthven.state.prepare.PreparedBatch;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -83,7 +83,13 @@ class PreparedBookingTest {
                 Fill.of(Commands.createId(1, "c"), 2, Commands.STOCK, BigDecimal.ONE, BigDecimal.ONE));
 
         state.requireRejected(
-                new OpeningPosition(Commands.createBackOfficeId(1, "open"), 1, Commands.STOCK, BigDecimal.ONE, BigDecimal.ONE, "opening"),
+                new OpeningPosition(
+                        Commands.createBackOfficeId(1, "open"),
+                        1,
+                        Commands.STOCK,
+                        BigDecimal.ONE,
+                        BigDecimal.ONE,
+                        "opening"),
                 Reason.ROW_HAS_BALANCE);
     }
 

@@ -1,6 +1,5 @@
 package io.ruthven.state.prepare;
 
-import java.util.BitSet;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.history.ChangeDates;
@@ -12,6 +11,7 @@ import io.ruthven.rows.collection.Prefetch;
 import io.ruthven.state.catalog.BucketDigests;
 import io.ruthven.state.history.RecordBatch;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * What consecutive fills of a {@link FillList} do if they apply: the amounts for their rows, and their history records.
@@ -124,21 +124,21 @@ public final class FillEffects implements RecordBatch {
     }
 
     private void encodeRecord(int index, byte[] bodies, InstrumentView instruments, boolean hasScales) {
-            int instrument = getInstrumentIndex(index);
-            records.reserve(GAP_BYTES);
-            records.setLength(records.getLength() + GAP_BYTES);
-            records.writeRaw(bodies, fills.getKeyOffset(index), fills.getBodyLength(index));
-            int scales = hasScales
-                    ? FillTrailer.packScales(
-                            instruments.getQuantityScale(instrument), instruments.getPriceScale(instrument))
-                    : FillTrailer.NO_SCALES;
-            FillTrailer.write(
-                    records,
-                    instruments.getUnscaledMultiplier(instrument),
-                    instruments.getMultiplierScale(instrument),
-                    scales,
-                    ChangeDates.NO_DAY);
-            records.writeLong(0);
+        int instrument = getInstrumentIndex(index);
+        records.reserve(GAP_BYTES);
+        records.setLength(records.getLength() + GAP_BYTES);
+        records.writeRaw(bodies, fills.getKeyOffset(index), fills.getBodyLength(index));
+        int scales = hasScales
+                ? FillTrailer.packScales(
+                        instruments.getQuantityScale(instrument), instruments.getPriceScale(instrument))
+                : FillTrailer.NO_SCALES;
+        FillTrailer.write(
+                records,
+                instruments.getUnscaledMultiplier(instrument),
+                instruments.getMultiplierScale(instrument),
+                scales,
+                ChangeDates.NO_DAY);
+        records.writeLong(0);
     }
 
     /** The caller must use the result. */
