@@ -13,6 +13,7 @@ import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.slice.Slices;
 import io.ruthven.rows.cut.PieceRenderer;
 import io.ruthven.rows.cut.RenderedPiece;
+import io.ruthven.rows.position.PagePool;
 import io.ruthven.rows.slice.Slice;
 import io.ruthven.rows.slice.SliceSnapshot;
 import java.lang.management.ManagementFactory;
@@ -34,7 +35,8 @@ final class SliceBenchmark {
 
     private SliceBenchmark(int rowCount, int sliceCount) {
         book = new Book(1, new Book.Size(rowCount, rowCount / 10, 1_000_000), 0);
-        slices = Stream.generate(Slice::new).limit(sliceCount).toArray(Slice[]::new);
+        PagePool pages = new PagePool();
+        slices = Stream.generate(() -> new Slice(pages)).limit(sliceCount).toArray(Slice[]::new);
     }
 
     public static void main(String[] arguments) {
