@@ -403,11 +403,15 @@ public final class LiveBook implements AutoCloseable {
     private synchronized Cut verifyRows(Cut cut, List<CutPart> chunks) {
         boolean isEqual = matchesChunks(cut, chunks);
         hasUnresolvedMismatch = !isEqual && position != cut.getPosition();
-        if (failure != null || hasUnresolvedMismatch || verifiedPosition > cut.getPosition()) {
+        if (failure != null || verifiedPosition > cut.getPosition()) {
             return cut;
         }
         if (!isEqual) {
+            // New instruments are the usual cause. Their scales change no value, so they also apply to later rows.
             rows.setInstruments(cut.decodeInstruments());
+            if (hasUnresolvedMismatch) {
+                return cut;
+            }
             if (!matchesChunks(
                     cut,
                     rows.createRenderTasks(new PartPool(0)).stream()
