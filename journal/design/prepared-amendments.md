@@ -94,3 +94,9 @@ One run with `--amended-fills any --rate 500000` reached 237,000/s, verified, wh
 It compares results, records, digests and checkpoints with a state machine that takes no fast path: unsharded, sharded, and across
 an upgrade. Nine of the fast paths' conditions and steps were disabled in turn. The random test detected seven. A pending cancel that only the
 correction matches, and an opening of a retired row, got tests of their own.
+
+## Reverted: preparing the fills after a declined one
+
+`PromisesTest` found invalid fills answered `unknown` with `out_of_order` instead of their rejection; it passed at the parent of that commit. `PublishedBatch` takes
+every fill below `FillEffects.getEnd()` as one that other connections may copy, and that range had come to include declined fills. The figures above that include this step
+were not measured again. A second attempt must make `PublishedBatch` skip them.

@@ -39,6 +39,12 @@ Run 3, from the request; the median of 20 cuts. With 6 servers and 4 workers, 90
 - The first three cuts of each run are slow (471 to 1,478). I suspect page faults while the kept cuts grow to their limit; not profiled.
 - A voter is resident with 4.0 to 4.4 GB (accounts, the ID index and caches), and a shard server with about 7 GB.
 
+### With one page pool per row thread, and slabs reserved between cuts
+
+Commit 48c17c99, three verified runs, not alternating with the baseline. Cut median 393, 373 and 356; slowest 521, 514 and 445. Ack p50 1.2, 1.1 and 1.2; p99 12, 7.3 and
+**79**. That last p99 arose outside the second after a request (15 there), and I do not know its cause. Phases of run 3, half / last: marker 5 / 8, applied 14 / 18, rendered
+325 / 414, verified 348 / 351. Shard servers used 14.8 cores and 6.1 GB each, and 2.4 cores were idle.
+
 ## Separate machines
 
 **The question.** On one machine ten JVMs compete for 32 cores during a cut, so a run there cannot tell whether fills are disturbed by the

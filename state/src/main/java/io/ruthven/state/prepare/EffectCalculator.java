@@ -35,7 +35,7 @@ public final class EffectCalculator {
      */
     public FillEffects getOrComputeEffects(PreparedBatch batch, int start, int end) {
         boolean hasScales = isHistorySelfContained.getAsBoolean();
-        if (hasScales && end <= batch.getEffects().findOmitted(start)) {
+        if (hasScales && end <= batch.getEffects().getEnd()) {
             return batch.getEffects();
         }
         computeAmounts(batch.getFills(), start, end)

@@ -11,7 +11,6 @@ import io.ruthven.rows.collection.Prefetch;
 import io.ruthven.state.catalog.BucketDigests;
 import io.ruthven.state.history.RecordBatch;
 import java.util.Arrays;
-import java.util.BitSet;
 
 /**
  * What consecutive fills of a {@link FillList} do if they apply: the amounts for their rows, and their history records.
@@ -31,10 +30,6 @@ public final class FillEffects implements RecordBatch {
     private long[] fields = {};
     private long[] digestTerms = {};
     private byte[] buckets = {};
-
-    /** The indexes, less {@link #start}, of the fills that have no effects here. */
-    private final BitSet omittedIndexes = new BitSet();
-
     private FillList fills;
     private int start;
     private int end;
@@ -49,20 +44,6 @@ public final class FillEffects implements RecordBatch {
         start = newStart;
         end = newStart;
         records.clear();
-        omittedIndexes.clear();
-    }
-
-    /** Returns the first index from {@code index} on whose fill has no effects here. */
-    public int findOmitted(int index) {
-        int omitted = omittedIndexes.nextSetBit(index - start);
-        return omitted < 0 ? Math.max(index, end) : start + omitted;
-    }
-
-    /** Leaves the next fill to the sequencer. */
-    void omitFill() {
-        omittedIndexes.set(end - start);
-        int offset = addElement();
-        fields[offset + INSTRUMENT_AND_RECORD_END] = 0;
     }
 
     /** Returns the index of the next fill to add. */
@@ -91,7 +72,12 @@ public final class FillEffects implements RecordBatch {
         int instrumentId = fills.getInstrumentId(end);
         long cashHigh = Math.multiplyHigh(notional, factor);
         long cashLow = notional * factor;
-        int offset = addElement();
+        int offset = (end++ - start) * FIELD_COUNT;
+        if (offset == fields.length) {
+            fields = Arrays.copyOf(fields, Math.max(2 * offset, FIELD_COUNT));
+            digestTerms = Arrays.copyOf(digestTerms, fields.length / FIELD_COUNT);
+            buckets = Arrays.copyOf(buckets, digestTerms.length);
+        }
         fields[offset + QUANTITY] = quantity;
         fields[offset + CASH_HIGH] = cashHigh;
         fields[offset + CASH_LOW] = cashLow;
@@ -102,43 +88,26 @@ public final class FillEffects implements RecordBatch {
         return true;
     }
 
-    /** Returns the offset of the next fill in {@link #fields}. */
-    private int addElement() {
-        int offset = (end++ - start) * FIELD_COUNT;
-        if (offset == fields.length) {
-            fields = Arrays.copyOf(fields, Math.max(2 * offset, FIELD_COUNT));
-            digestTerms = Arrays.copyOf(digestTerms, fields.length / FIELD_COUNT);
-            buckets = Arrays.copyOf(buckets, digestTerms.length);
-        }
-        return offset;
-    }
-
     /** Encodes the records once all amounts are added. {@code bodies} is the buffer from which the fills were parsed. */
     void encodeRecords(byte[] bodies, InstrumentView instruments, boolean hasScales) {
         for (int index = start; index < end; index++) {
-            if (!omittedIndexes.get(index - start)) {
-                encodeRecord(index, bodies, instruments, hasScales);
-            }
+            int instrument = getInstrumentIndex(index);
+            records.reserve(GAP_BYTES);
+            records.setLength(records.getLength() + GAP_BYTES);
+            records.writeRaw(bodies, fills.getKeyOffset(index), fills.getBodyLength(index));
+            int scales = hasScales
+                    ? FillTrailer.packScales(
+                            instruments.getQuantityScale(instrument), instruments.getPriceScale(instrument))
+                    : FillTrailer.NO_SCALES;
+            FillTrailer.write(
+                    records,
+                    instruments.getUnscaledMultiplier(instrument),
+                    instruments.getMultiplierScale(instrument),
+                    scales,
+                    ChangeDates.NO_DAY);
+            records.writeLong(0);
             fields[(index - start) * FIELD_COUNT + INSTRUMENT_AND_RECORD_END] |= records.getLength();
         }
-    }
-
-    private void encodeRecord(int index, byte[] bodies, InstrumentView instruments, boolean hasScales) {
-        int instrument = getInstrumentIndex(index);
-        records.reserve(GAP_BYTES);
-        records.setLength(records.getLength() + GAP_BYTES);
-        records.writeRaw(bodies, fills.getKeyOffset(index), fills.getBodyLength(index));
-        int scales = hasScales
-                ? FillTrailer.packScales(
-                        instruments.getQuantityScale(instrument), instruments.getPriceScale(instrument))
-                : FillTrailer.NO_SCALES;
-        FillTrailer.write(
-                records,
-                instruments.getUnscaledMultiplier(instrument),
-                instruments.getMultiplierScale(instrument),
-                scales,
-                ChangeDates.NO_DAY);
-        records.writeLong(0);
     }
 
     /** The caller must use the result. */

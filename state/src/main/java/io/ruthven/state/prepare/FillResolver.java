@@ -80,7 +80,7 @@ public final class FillResolver {
                     || instruments.mayPrecedeBoundary(
                             instrument, batch.getFills().getEpochDay(index))
                     || !effects.tryAddAmounts(instruments, instrument)) {
-                effects.omitFill();
+                break;
             }
         }
         effects.encodeRecords(batch.getBuffer(), instruments, true);

@@ -87,7 +87,7 @@ public final class PreparedBatch {
         return commands.validateCommand(index, permissions);
     }
 
-    /** Returns the effects of most fills of a resolved batch, perhaps of none. The sequencer computes the others. */
+    /** Returns the effects of the leading fills of a resolved batch, perhaps of none. The sequencer computes the others. */
     public FillEffects getEffects() {
         return resolution.effects;
     }

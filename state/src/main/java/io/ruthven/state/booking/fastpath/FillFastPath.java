@@ -57,8 +57,6 @@ public final class FillFastPath {
         if (start == end || context.attribution().needsEntry()) {
             return 0;
         }
-        int omitted = batch.getEffects().findOmitted(start);
-        end = omitted > start ? Math.min(end, omitted) : end;
         FillEffects effects = calculator.getOrComputeEffects(batch, start, end);
         end = raiseBounds(batch.getFills(), effects, start, Math.min(end, effects.getEnd()));
         if (start == end) {
