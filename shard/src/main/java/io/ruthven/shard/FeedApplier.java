@@ -3,6 +3,8 @@ package io.ruthven.shard;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.feed.FeedListener;
 import io.ruthven.client.feed.FeedSubscription;
+import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.RegisterShard;
 import io.ruthven.protocol.feed.FeedEvent;
 import io.ruthven.protocol.feed.FeedPage;
@@ -11,7 +13,11 @@ import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.runtime.Clock;
+import io.ruthven.shard.extension.EventTask;
+import io.ruthven.shard.extension.ShardExtension;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,6 +51,7 @@ final class FeedApplier implements FeedListener {
     private final SliceCopies copies;
     private final ShardCuts cuts;
     private final CutSelector selector;
+    private final List<ShardExtension> extensions;
     private final Runnable onApplied;
     private final FeedSubscription subscription;
     private final long startNs;
@@ -70,7 +77,9 @@ final class FeedApplier implements FeedListener {
             SliceAssignment assignment,
             SliceCopies copies,
             ShardCuts cuts,
+            List<ShardExtension> extensions,
             Runnable onApplied) {
+        this.extensions = extensions;
         this.clock = client.getPlatform().getClock();
         this.registration = registration;
         this.copies = copies;
@@ -112,7 +121,7 @@ final class FeedApplier implements FeedListener {
                 && other.shardId() == registration.shardId()) {
             checkIncarnation(other, page.position());
         }
-        boolean isMarker = event != null && event.isMarker();
+        boolean isMarker = event != null && isCut(event);
         long byteCount = PAGE_OVERHEAD_BYTES
                 + page.sections().stream().mapToLong(FeedPage.Section::length).sum();
         waitingPages.add(new QueuedPage(page, byteCount, isMarker ? new CutPhases(clock) : null));
@@ -126,6 +135,22 @@ final class FeedApplier implements FeedListener {
     @Override
     public void onFailure(Failure failure) {
         throw new RequestFailedException(failure.code(), "the replicas refused the feed: " + failure.message());
+    }
+
+    private static boolean isCut(FeedEvent event) {
+        return event.command() instanceof CreateCut || event.command() instanceof PinEndOfDay;
+    }
+
+    private List<EventTask> startEvent(FeedPage page) {
+        FeedEvent event = page.event();
+        if (event == null) {
+            return List.of();
+        }
+        Watermark watermark = new Watermark(page.position(), page.term());
+        return extensions.stream()
+                .map(extension -> extension.startEvent(watermark, event))
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     private void checkIncarnation(RegisterShard logged, long position) {
@@ -150,11 +175,13 @@ final class FeedApplier implements FeedListener {
             waitingCutCount -= next.cutPhases != null ? 1 : 0;
             CutPhases phases = selector.canSkipCut(position) ? null : next.cutPhases;
             isBlocked = phases != null;
-            copies.applyPage(next.page, phases != null, snapshots -> {
+            List<EventTask> tasks = startEvent(next.page);
+            copies.applyPage(next.page, phases != null, tasks, snapshots -> {
                 applied = new Watermark(position, next.page.term());
                 if (phases != null) {
                     cuts.renderCut(applied, snapshots, phases, this::unblockPages);
                 }
+                tasks.forEach(EventTask::finishEvent);
                 finishPage(next);
             });
         }

@@ -120,6 +120,17 @@ public final class ShardServer {
         return result;
     }
 
+    private void routeToExtensions(Request request, Responder responder) {
+        if (service == null) {
+            responder.fail(ErrorCode.UNAVAILABLE, "shard server " + identity.shardId() + " has not registered yet");
+        } else if (!service.handleRequest(request, responder)) {
+            responder.fail(
+                    ErrorCode.FAILED_PRECONDITION,
+                    "shard server " + identity.shardId() + " serves only pieces of cuts and its status; send "
+                            + request.getClass().getSimpleName() + " to a replica");
+        }
+    }
+
     private ReplicaStatus createStatus() {
         Watermark applied = service == null ? Watermark.NONE : service.getAppliedWatermark();
         return new ReplicaStatus(
@@ -176,10 +187,7 @@ public final class ShardServer {
             } else if (request instanceof Request.GetStatus) {
                 loop.execute(() -> responder.respond(createStatus()));
             } else {
-                responder.fail(
-                        ErrorCode.FAILED_PRECONDITION,
-                        "shard server " + identity.shardId() + " serves only pieces of cuts and its status; send "
-                                + request.getClass().getSimpleName() + " to a replica");
+                loop.execute(() -> routeToExtensions(request, responder));
             }
         }
     }

@@ -3,16 +3,19 @@ package io.ruthven.shard;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.feed.FeedPage;
 import io.ruthven.protocol.slice.RowDigest;
+import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.rows.position.PagePool;
 import io.ruthven.rows.slice.Slice;
 import io.ruthven.rows.slice.SliceSnapshot;
 import io.ruthven.runtime.Platform;
+import io.ruthven.shard.extension.EventTask;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,13 +29,15 @@ final class SliceCopies {
     private final Executor loop;
     private final int sliceCount;
     private final DivergedCopies diverged;
+    private final List<Integer> slices;
+    private Watermark dispatched = Watermark.NONE;
 
     SliceCopies(
             Platform platform, Executor loop, int threadCount, SliceAssignment assignment, DivergedCopies diverged) {
         this.loop = loop;
         this.sliceCount = assignment.sliceCount();
         this.diverged = diverged;
-        List<Integer> slices = assignment.slices();
+        slices = assignment.slices();
         for (int index = 0; index < Math.min(threadCount, slices.size()); index++) {
             threads.add(
                     new RowThread(platform.startWorkerPool("row-" + index, 1), new PagePool(), new Slice[sliceCount]));
@@ -56,7 +61,12 @@ final class SliceCopies {
      *
      * @param onApplied receives by slice the snapshots of the intact copies if {@code takesSnapshots}, and otherwise none
      */
-    void applyPage(FeedPage page, boolean takesSnapshots, Consumer<Map<Integer, SliceSnapshot>> onApplied) {
+    void applyPage(
+            FeedPage page,
+            boolean takesSnapshots,
+            List<EventTask> tasks,
+            Consumer<Map<Integer, SliceSnapshot>> onApplied) {
+        dispatched = new Watermark(page.position(), page.term());
         Map<Integer, SliceSnapshot> snapshots = new ConcurrentSkipListMap<>();
         AtomicInteger remainingThreadCount = new AtomicInteger(threads.size());
         for (RowThread thread : threads) {
@@ -67,11 +77,33 @@ final class SliceCopies {
                 if (page.event() != null && page.event().isMarker()) {
                     passMarker(thread, page, page.event().bucketDigests(), takesSnapshots ? snapshots : null);
                 }
+                for (EventTask task : tasks) {
+                    for (int index = 0; index < sliceCount; index++) {
+                        int slice = index;
+                        if (diverged.findDescription(slice) == null) {
+                            accessCopy(thread, slice, page, copy -> task.visitCopy(slice, copy));
+                        }
+                    }
+                }
                 if (remainingThreadCount.decrementAndGet() == 0) {
                     loop.execute(() -> onApplied.accept(snapshots));
                 }
             });
         }
+    }
+
+    /** Runs {@code reader} on the row thread of {@code slice} after all dispatched pages, or else {@code onMissing}. */
+    void readCopy(int slice, BiConsumer<Watermark, Slice> reader, Runnable onMissing) {
+        Watermark watermark = dispatched;
+        RowThread thread = threads.get(slices.indexOf(slice) % threads.size());
+        thread.executor.execute(() -> {
+            Slice copy = thread.copies[slice];
+            if (copy == null) {
+                onMissing.run();
+            } else {
+                reader.accept(watermark, copy);
+            }
+        });
     }
 
     private void passMarker(

@@ -52,6 +52,7 @@ class SliceCopiesTest {
         copies.applyPage(
                 new FeedPage(0, 1, 1, true, sections, null),
                 false,
+                List.of(),
                 snapshots -> allocatedBytes.complete(threads.getCurrentThreadAllocatedBytes()));
         return allocatedBytes.join();
     }

@@ -1,0 +1,18 @@
+package io.ruthven.shard;
+
+import io.ruthven.shard.extension.ShardContext;
+import io.ruthven.shard.extension.ShardExtension;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Lists the extensions of a shard server. */
+final class ShardExtensions {
+    private ShardExtensions() {}
+
+    /** A constructor may call only those methods of {@code context} that return constants. */
+    @SuppressWarnings("UnusedVariable")
+    static List<ShardExtension> createExtensions(ShardContext context) {
+        List<ShardExtension> extensions = new ArrayList<>();
+        return extensions;
+    }
+}
