@@ -2,6 +2,7 @@ package io.ruthven.state;
 
 import io.ruthven.protocol.command.AdvanceLogTime;
 import io.ruthven.protocol.command.AssignCopy;
+import io.ruthven.protocol.command.BindIdRecipe;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Command;
@@ -81,7 +82,7 @@ final class AdminCommandHandler {
         if (command instanceof DeleteHistory deletion) {
             return recordResult(new DeleteHistory(deletion.position()), applyCommand(deletion), principal);
         }
-        if (command instanceof Resend) {
+        if (command instanceof Resend || command instanceof BindIdRecipe) {
             // No cut depends on it, so its record is that of a command without an effect.
             return recordResult(new AdvanceLogTime(), applyCommand(command), principal);
         }
@@ -140,6 +141,8 @@ final class AdminCommandHandler {
             case CHECKPOINT -> applyAction(this::addCheckpoint);
             case DEFINE_SOURCE -> new SourceRules(catalogs).defineSource((DefineSource) command);
             case FINISH_DATE -> new SourceRules(catalogs).finishDate((FinishDate) command);
+            case BIND_ID_RECIPE ->
+                new SourceRules(catalogs).bindIdRecipe((BindIdRecipe) command, ledger.getSourceStatistics());
             case RESET_LOG_TIME -> applyAction(this::resetLogTime);
             case CHECKSUM_REPORT -> addReport((ChecksumReport) command);
             case DELETE_HISTORY, DELETE_UNUSED_HISTORY -> deleteHistory((DeleteHistory) command);
@@ -197,7 +200,13 @@ final class AdminCommandHandler {
             case FREEZE_DATES -> endOfDayRules.applyFreeze((FreezeDates) command);
             case CLOSE_DATES -> endOfDayRules.applyClosing((CloseDates) command);
             case RELEASE_CUT, SET_RETENTION, DELETE_HISTORY, CHECKPOINT, CHECKSUM_REPORT, DESCRIBE_CUT -> {}
-            case DELETE_UNUSED_HISTORY, RESEND, DEFINE_SOURCE, FINISH_DATE, SLICE_REPORT, HEADER_REPORT -> {}
+            case DELETE_UNUSED_HISTORY,
+                    RESEND,
+                    DEFINE_SOURCE,
+                    FINISH_DATE,
+                    BIND_ID_RECIPE,
+                    SLICE_REPORT,
+                    HEADER_REPORT -> {}
             case PUT_INSTRUMENT,
                     PUT_ACCOUNT,
                     CREATE_PAST_CUT,

@@ -1,14 +1,19 @@
 package io.ruthven.state;
 
+import io.ruthven.protocol.command.BindIdRecipe;
 import io.ruthven.protocol.command.DefineSource;
 import io.ruthven.protocol.command.DefinedSource;
 import io.ruthven.protocol.command.FinishDate;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.state.catalog.Catalogs;
+import io.ruthven.state.catalog.SourceRecipes;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
-/** Decides and applies the commands that define a source and finish its dates. */
+/** Decides and applies the commands that define a source, bind its ID recipes and finish its dates. */
 record SourceRules(Catalogs catalogs) {
     Result defineSource(DefineSource definition) {
         DefinedSource existing = catalogs.getSources().findDefinition(definition.source());
@@ -30,6 +35,24 @@ record SourceRules(Catalogs catalogs) {
                 existing.hasFinished(finish.tradeDate())
                         ? existing
                         : new DefinedSource(existing.definition(), finish.tradeDate()));
+    }
+
+    /** Binds each date with a booking first, so that the recipe of an earlier date cannot become that of booked IDs. */
+    Result bindIdRecipe(BindIdRecipe binding, List<SourceStatistics> statistics) {
+        if (catalogs.getClosedDates().isClosed((int) binding.tradeDate().toEpochDay())) {
+            return Result.ofRejected(Reason.DATE_CLOSED);
+        }
+        SourceRecipes recipes = catalogs.getSources().getRecipes(binding.source());
+        for (SourceStatistics totals : statistics) {
+            if (totals.source() == binding.source()) {
+                recipes = recipes.withRecipe(
+                        totals.tradeDate(),
+                        Objects.requireNonNullElse(recipes.findRecipe(totals.tradeDate()), binding.earlierRecipe()));
+            }
+        }
+        catalogs.setSources(
+                catalogs.getSources().withRecipes(recipes.withRecipe(binding.tradeDate(), binding.recipe())));
+        return Result.ofApplied(catalogs.getLog().getPosition());
     }
 
     private Result putDefinition(DefinedSource source) {

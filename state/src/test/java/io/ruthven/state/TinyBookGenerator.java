@@ -11,6 +11,7 @@ import io.ruthven.protocol.command.Adjustment;
 import io.ruthven.protocol.command.AdvanceLogTime;
 import io.ruthven.protocol.command.AliasCheck;
 import io.ruthven.protocol.command.AssignCopy;
+import io.ruthven.protocol.command.BindIdRecipe;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.ChecksumReport;
@@ -32,6 +33,7 @@ import io.ruthven.protocol.command.FreezeDates;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.HeaderReport;
+import io.ruthven.protocol.command.IdRecipe;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.command.MarksVersion;
@@ -151,6 +153,7 @@ final class TinyBookGenerator {
                 new AdvanceLogTime(),
                 new ResetLogTime(),
                 new DefineSource(1, LocalDate.of(2026, 3, 2), null),
+                new BindIdRecipe(1, LocalDate.of(2026, 3, 3), new IdRecipe("new", false), new IdRecipe("old", true)),
                 new FinishDate(1, LocalDate.of(2026, 3, 2)),
                 new Resend(LocalDate.of(2026, 3, 3), 1, position, StateFixture.START_MICROS, 1, position),
                 new DismissPending(generateId(), "never sent"),

@@ -30,6 +30,7 @@ public sealed interface Command
                 ResetLogTime,
                 DefineSource,
                 FinishDate,
+                BindIdRecipe,
                 Resend,
                 Checkpoint,
                 StartSharding,

@@ -42,6 +42,9 @@ public final class CommandPermissions {
                 || (command instanceof SliceReport report && report.shardId() != shardId)) {
             return false;
         }
+        if (command instanceof BindIdRecipe binding) {
+            return allowsTrade(binding.source());
+        }
         if (command instanceof FinishDate finish) {
             return allowsTrade(finish.source());
         }

@@ -49,6 +49,7 @@ public enum CommandType {
     RESET_LOG_TIME(55, Category.ADMINISTRATION, 2),
     DEFINE_SOURCE(60, Category.ADMINISTRATION, 4),
     FINISH_DATE(61, Category.ADMINISTRATION, 4),
+    BIND_ID_RECIPE(62, Category.ADMINISTRATION, 4),
     START_SHARDING(70, Category.INTERNAL, 4),
     REGISTER_SHARD(71, Category.SHARD, 4),
     ASSIGN_COPY(72, Category.INTERNAL, 4),
@@ -119,7 +120,7 @@ public enum CommandType {
             case FILL, CANCEL, CORRECTION, GROUP, OPENING_POSITION, ADJUSTMENT, TRANSFER, EXPIRY, SPLIT -> true;
             case CHECKED_CANCEL, CHECKED_CORRECTION, DELIVERING_EXPIRY, REVERSAL -> true;
             case UPDATE_INSTRUMENT, UPDATE_ACCOUNT, QUANTITY_CANCEL, ALIASED_GROUP -> true;
-            case RETIREMENT, DELETE_UNUSED_HISTORY, DEFINE_SOURCE, FINISH_DATE -> false;
+            case RETIREMENT, DELETE_UNUSED_HISTORY, DEFINE_SOURCE, FINISH_DATE, BIND_ID_RECIPE -> false;
             case CREATE_CUT, RELEASE_CUT, SET_RETENTION, PIN_END_OF_DAY, FREEZE_DATES, CLOSE_DATES, DISMISS_PENDING ->
                 false;
             case PUT_INSTRUMENT, PUT_ACCOUNT, MARKS_CHUNK, COMMIT_MARKS, COMMIT_DATED_MARKS -> true;
@@ -176,6 +177,7 @@ public enum CommandType {
             case GENESIS -> Genesis.decodeBody(reader);
             case CHECKPOINT -> new Checkpoint();
             case DEFINE_SOURCE -> DefineSource.decodeBody(reader);
+            case BIND_ID_RECIPE -> BindIdRecipe.decodeBody(reader);
             case FINISH_DATE -> FinishDate.decodeBody(reader);
             case RESET_LOG_TIME -> new ResetLogTime();
             case START_SHARDING -> StartSharding.decodeBody(reader);

@@ -89,6 +89,9 @@ public enum Reason {
     CUT_TOO_LARGE(
             "an end-of-day cut has format 1, which holds about 256 million rows at 10 per account, and the book is larger; nothing was pinned, and 'cut create --cut-format 2' still exports the positions",
             UNSUPPORTED_VERSION),
+    ID_RECIPE_DIFFERS(
+            "the source builds the IDs of this trade date by another recipe; replay the report with a gateway of this release",
+            FORBIDDEN),
     ;
 
     private static final Reason[] VALUES = values();

@@ -237,6 +237,21 @@ public sealed interface Query {
         }
     }
 
+    /** The {@link io.ruthven.protocol.command.IdRecipe} of a source and trade date, or an empty answer. */
+    record Recipe(int source, int epochDay) implements Query {
+        private static final int TYPE = 28;
+
+        @Override
+        public boolean isSupportedBy(int protocolVersion) {
+            return protocolVersion > 2;
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeByte(TYPE).writeShort(source).writeShort(epochDay);
+        }
+    }
+
     static Query decode(ByteReader reader) {
         int type = reader.readUnsignedByte();
         return switch (type) {
@@ -248,6 +263,7 @@ public sealed interface Query {
                         reader.readVarInt(Integer.MAX_VALUE),
                         reader.readVarLong(),
                         HistoryFilter.decode(reader));
+            case Recipe.TYPE -> new Recipe(reader.readUnsignedShort(), reader.readUnsignedShort());
             case Empty.TYPE -> new Empty();
             case SliceMap.TYPE -> new SliceMap();
             case Table.TYPE -> reader.readEnum(Table.values());

@@ -94,6 +94,7 @@ public final class AccessRules {
         }
         return query instanceof Query.Empty
                 || query instanceof Query.Sources
+                || (query instanceof Query.Recipe recipe && gateway.maySubmitFor(recipe.source()))
                 || query instanceof Query.Lookup
                 || query instanceof Query.Positions
                 || query == Query.Table.REFERENCE_POSITION

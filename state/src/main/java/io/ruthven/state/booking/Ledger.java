@@ -349,6 +349,10 @@ public final class Ledger {
     }
 
     private Result applyAliasedGroup(Group group, AliasRules rules, String principal) {
+        if (rules.contradictsRecipe(catalogs.getSources())) {
+            context.recorder().recordCommand(group, Result.ofRejected(Reason.FORBIDDEN), principal);
+            return Result.ofRejected(Reason.ID_RECIPE_DIFFERS);
+        }
         HistoryEntry conflicting = rules.findConflictingEntry();
         AttemptOrder attempts = new AttemptOrder(context, group.members());
         if (conflicting == null) {

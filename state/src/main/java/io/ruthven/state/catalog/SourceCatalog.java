@@ -10,12 +10,14 @@ import io.ruthven.rows.collection.PersistentMap;
 import java.time.LocalDate;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What an end of day must know of the sources beyond their open dates' totals, from version 3 on. Immutable. */
 public final class SourceCatalog {
-    static final SourceCatalog EMPTY = new SourceCatalog(List.of(), new PersistentMap<>(), new PersistentMap<>());
+    static final SourceCatalog EMPTY = of(List.of(), List.of(), List.of(), List.of());
 
     private final List<Integer> knownSources;
 
@@ -23,11 +25,14 @@ public final class SourceCatalog {
     private final PersistentMap<Long, Resend> resends;
 
     private final PersistentMap<Integer, DefinedSource> definitions;
+    private final PersistentMap<Integer, SourceRecipes> recipes;
 
     private SourceCatalog(
             List<Integer> knownSources,
             PersistentMap<Long, Resend> resends,
-            PersistentMap<Integer, DefinedSource> definitions) {
+            PersistentMap<Integer, DefinedSource> definitions,
+            PersistentMap<Integer, SourceRecipes> recipes) {
+        this.recipes = recipes;
         this.definitions = definitions;
         this.knownSources = knownSources;
         this.resends = resends;
@@ -47,7 +52,8 @@ public final class SourceCatalog {
         return new SourceCatalog(
                 knownSources,
                 resends.put((resend.tradeDate().toEpochDay() << Short.SIZE) | resend.source(), resend),
-                definitions);
+                definitions,
+                recipes);
     }
 
     /** Returns the defined sources in ascending order. */
@@ -61,7 +67,16 @@ public final class SourceCatalog {
 
     public SourceCatalog withDefinition(DefinedSource source) {
         return new SourceCatalog(
-                knownSources, resends, definitions.put(source.definition().source(), source));
+                knownSources, resends, definitions.put(source.definition().source(), source), recipes);
+    }
+
+    public SourceRecipes getRecipes(int source) {
+        return Objects.requireNonNullElseGet(recipes.get(source), () -> new SourceRecipes(source, new TreeMap<>()));
+    }
+
+    public SourceCatalog withRecipes(SourceRecipes sourceRecipes) {
+        return new SourceCatalog(
+                knownSources, resends, definitions, recipes.put(sourceRecipes.getSource(), sourceRecipes));
     }
 
     /** {@code statistics} are those from before the closing of the dates before {@code firstOpenDate}. */
@@ -74,14 +89,18 @@ public final class SourceCatalog {
                 getResends().stream()
                         .filter(resend -> !resend.tradeDate().isBefore(firstOpenDate))
                         .toList(),
-                getDefinitions());
+                getDefinitions(),
+                recipes.values().stream()
+                        .map(source -> source.withClosing(firstOpenDate))
+                        .toList());
     }
 
     void encode(ByteWriter writer, LogState log) {
         writer.writeList(knownSources, (source, output) -> output.writeShort(source))
                 .writeList(getResends(), Resend::encodeBody);
         if (log.hasFeature(Feature.DEFINED_SOURCES)) {
-            writer.writeList(getDefinitions(), DefinedSource::encode);
+            writer.writeList(getDefinitions(), DefinedSource::encode)
+                    .writeList(recipes.values(), SourceRecipes::encode);
         }
     }
 
@@ -89,16 +108,25 @@ public final class SourceCatalog {
         return of(
                 reader.readList(ByteReader::readUnsignedShort),
                 reader.readList(Resend::decodeBody),
-                log.hasFeature(Feature.DEFINED_SOURCES) ? reader.readList(DefinedSource::decode) : List.of());
+                log.hasFeature(Feature.DEFINED_SOURCES) ? reader.readList(DefinedSource::decode) : List.of(),
+                log.hasFeature(Feature.DEFINED_SOURCES) ? reader.readList(SourceRecipes::decode) : List.of());
     }
 
-    private static SourceCatalog of(List<Integer> knownSources, List<Resend> resends, List<DefinedSource> definitions) {
-        SourceCatalog catalog = new SourceCatalog(knownSources, new PersistentMap<>(), new PersistentMap<>());
+    private static SourceCatalog of(
+            List<Integer> knownSources,
+            List<Resend> resends,
+            List<DefinedSource> definitions,
+            List<SourceRecipes> recipes) {
+        SourceCatalog catalog =
+                new SourceCatalog(knownSources, new PersistentMap<>(), new PersistentMap<>(), new PersistentMap<>());
         for (Resend resend : resends) {
             catalog = catalog.withResend(resend);
         }
         for (DefinedSource definition : definitions) {
             catalog = catalog.withDefinition(definition);
+        }
+        for (SourceRecipes sourceRecipes : recipes) {
+            catalog = catalog.withRecipes(sourceRecipes);
         }
         return catalog;
     }

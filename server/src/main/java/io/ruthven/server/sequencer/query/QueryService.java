@@ -6,6 +6,7 @@ import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.DefinedSource;
 import io.ruthven.protocol.command.IdBlock;
+import io.ruthven.protocol.command.IdRecipe;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.command.MarksDate;
@@ -31,6 +32,7 @@ import io.ruthven.state.catalog.ActionCatalog;
 import io.ruthven.state.catalog.CutCatalog;
 import io.ruthven.state.catalog.CutListing;
 import io.ruthven.state.catalog.ReferenceCatalog;
+import java.time.LocalDate;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -149,6 +151,12 @@ public final class QueryService {
             workers.execute(() -> onAnswer.accept(answer.get()));
         } else if (query instanceof Query.Empty) {
             onAnswer.accept(new byte[0]);
+        } else if (query instanceof Query.Recipe request) {
+            IdRecipe recipe = applier.getState()
+                    .getSources()
+                    .getRecipes(request.source())
+                    .findRecipe(LocalDate.ofEpochDay(request.epochDay()));
+            createValueSender(recipe == null ? writer -> {} : recipe::encode).accept(channel);
         } else if (query instanceof Query.Sources) {
             ByteWriter writer = new ByteWriter();
             writer.writeList(applier.getState().getSummary().sources(), SourceStatistics::encode);

@@ -9,10 +9,12 @@ import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
+import io.ruthven.protocol.command.IdRecipe;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.state.booking.context.BookingContext;
 import io.ruthven.state.booking.context.HistoryRecorder;
 import io.ruthven.state.catalog.Attempt;
+import io.ruthven.state.catalog.SourceCatalog;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -56,6 +58,13 @@ public final class AliasRules {
                 : findOrderHash(context.recorder(), amendment.id());
         return orderHash != null
                 && areKnownAndDifferent(orderHash, findOrderHash(context.recorder(), amendment.originalId()));
+    }
+
+    /** Returns whether the sender has missed a change of its source's recipe, and so may repeat a fill under another ID. */
+    public boolean contradictsRecipe(SourceCatalog sources) {
+        FillId id = AliasCheck.getAliasedId(firstMember);
+        IdRecipe recipe = sources.getRecipes(id.source()).findRecipe(id.tradeDate());
+        return recipe != null && !recipe.hasAliases();
     }
 
     /** Returns whether the group, whose identities are booked, states another order or progress than its booking. */
