@@ -63,7 +63,7 @@ public record ClientSettings(
     /** Returns the replicas of {@code config} that the client contacts, or throws {@link ConfigException} if there are none. */
     public List<Integer> selectReplicaIds(ClusterConfig config) {
         if (replicaId != ANY_REPLICA) {
-            if (!config.getReplicaIds().contains(replicaId) && !config.isLearner(replicaId)) {
+            if (!config.hasAddress(replicaId) || config.isShard(replicaId)) {
                 throw new ConfigException(
                         "replica " + replicaId + " is not one of " + config.getReplicaIds() + ", nor a learner");
             }
@@ -72,7 +72,7 @@ public record ClientSettings(
         if (site == null) {
             return config.getReplicaIds();
         }
-        List<Integer> learnerIds = config.getLearners().stream()
+        List<Integer> learnerIds = config.getProperties().learners().stream()
                 .filter(learner -> learner.site().equals(site))
                 .map(LearnerAddress::getId)
                 .toList();

@@ -2,6 +2,7 @@ package io.ruthven.client;
 
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.IntakeStatus;
+import io.ruthven.protocol.wire.MembershipChange;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.RequestFailedException;
@@ -16,6 +17,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -23,29 +25,29 @@ import java.util.stream.Stream;
 final class ClusterAdministration {
     private static final long MAX_STATUS_TIMEOUT_NS = 3_000_000_000L;
     private static final long LEADER_POLL_INTERVAL_NS = 5_000_000;
+    private static final long CHANGE_RETRY_INTERVAL_NS = 50_000_000;
 
     private final Platform platform;
     private final EventLoop loop;
     private final ClusterSessions sessions;
-    private final int voterCount;
     private final long timeoutNs;
 
-    ClusterAdministration(Platform platform, EventLoop loop, ClusterSessions sessions, int voterCount, long timeoutNs) {
+    ClusterAdministration(Platform platform, EventLoop loop, ClusterSessions sessions, long timeoutNs) {
         this.platform = platform;
         this.loop = loop;
         this.sessions = sessions;
-        this.voterCount = voterCount;
         this.timeoutNs = timeoutNs;
     }
 
     CompletableFuture<ClusterStatus> getStatus() {
-        return getStatus(List.of());
+        return getStatus(List::of);
     }
 
     /** Also asks {@code learnerIds}, over connections that last for this call. */
-    CompletableFuture<ClusterStatus> getStatus(List<Integer> learnerIds) {
-        List<Integer> replicaIds = Stream.concat(
-                        sessions.getSessions().stream().map(ReplicaSession::getReplicaId), learnerIds.stream())
+    CompletableFuture<ClusterStatus> getStatus(Supplier<List<Integer>> learnerIds) {
+        Supplier<List<Integer>> replicaIds = () -> Stream.concat(
+                        sessions.getSessions().stream().map(ReplicaSession::getReplicaId), learnerIds.get().stream())
+                .distinct()
                 .toList();
         return new StatusPoll(sessions, platform.getClock(), Math.min(timeoutNs, MAX_STATUS_TIMEOUT_NS))
                 .pollReplicas(replicaIds);
@@ -79,6 +81,7 @@ final class ClusterAdministration {
     /** Reuses the ID of an interrupted run. Voters are addressed in order, so one of two concurrent runs fails. */
     CompletableFuture<UUID> bootstrapCluster() {
         return getStatus().thenCompose(status -> {
+            int voterCount = status.voterIds().size();
             if (status.replicas().size() < voterCount) {
                 throw new RequestFailedException(
                         ErrorCode.UNAVAILABLE,
@@ -107,6 +110,7 @@ final class ClusterAdministration {
                     .toList();
             List<Integer> memberIds =
                     members.stream().map(ReplicaStatus::replicaId).toList();
+            int voterCount = status.voterIds().size();
             if (members.size() <= voterCount / 2) {
                 throw new RequestFailedException(
                         ErrorCode.FAILED_PRECONDITION,
@@ -140,7 +144,7 @@ final class ClusterAdministration {
                     forcedIds.removeIf(id -> id == member.replicaId());
                     if (refusal.getCode() != ErrorCode.FAILED_PRECONDITION
                             || member.role() != ReplicaStatus.Role.RECOVERING
-                            || forcedIds.size() <= voterCount / 2) {
+                            || forcedIds.size() <= sessions.getVoterIds().size() / 2) {
                         throw refusal;
                     }
                     return new Response.Done();
@@ -159,6 +163,33 @@ final class ClusterAdministration {
                                         timeoutNs)
                                 .thenCompose(done -> awaitLeader(id ->
                                         targetId == ClientSettings.ANY_REPLICA ? id != previousId : id == targetId)));
+    }
+
+    /** Repeats {@code change} until it has committed, and returns the voters. */
+    CompletableFuture<List<Integer>> changeMembership(MembershipChange change) {
+        CompletableFuture<List<Integer>> future = new CompletableFuture<>();
+        attemptChange(change, platform.getClock().getMonotonicNs() + timeoutNs, future);
+        return future;
+    }
+
+    private void attemptChange(MembershipChange change, long deadlineNs, CompletableFuture<List<Integer>> future) {
+        var unused = awaitLeader(id -> true)
+                .thenCompose(leaderId -> sessions.callReplica(
+                        findRouteReplicaId(leaderId),
+                        new Request.ChangeMembership(change),
+                        Response.Done.class,
+                        Math.min(timeoutNs, MAX_STATUS_TIMEOUT_NS)))
+                .whenComplete((done, error) -> {
+                    if (error == null) {
+                        future.complete(sessions.getVoterIds());
+                    } else if (!sessions.isClosed()
+                            && RequestFailedException.fromCause(error).getCode().isRetryable()
+                            && platform.getClock().getMonotonicNs() - deadlineNs < 0) {
+                        loop.schedule(CHANGE_RETRY_INTERVAL_NS, () -> attemptChange(change, deadlineNs, future));
+                    } else {
+                        future.completeExceptionally(error);
+                    }
+                });
     }
 
     CompletableFuture<Integer> awaitLeader(IntPredicate isExpected) {

@@ -5,6 +5,7 @@ import io.ruthven.client.transport.Dialer;
 import io.ruthven.client.transport.HistoryTracker;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.protocol.handshake.Purpose;
+import io.ruthven.protocol.wire.ClusterDirectory;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Response;
@@ -32,9 +33,14 @@ final class ClusterSessions {
     private final HistoryTracker history;
     private final SubmissionRouter router;
     private final boolean isPinned;
-    private final List<Integer> voterIds;
+    private final Platform platform;
+    private final ClusterConfig config;
+    private final DirectorySelector directorySelector = new DirectorySelector();
     private final Runnable onChanged;
-    private final List<ReplicaSession> sessions = new ArrayList<>();
+
+    /** Replaced as a whole, because a change may interrupt an iteration. */
+    private List<ReplicaSession> sessions = new ArrayList<>();
+
     private boolean isClosed;
     private long leaderTerm;
 
@@ -55,7 +61,8 @@ final class ClusterSessions {
         this.loop = loop;
         this.dialer = new Dialer(platform, config);
         this.isPinned = settings.isPinned();
-        this.voterIds = config.getReplicaIds();
+        this.platform = platform;
+        this.config = config;
         this.onChanged = onChanged;
         this.router = new SubmissionRouter(this, platform.getClock());
         this.history = history;
@@ -77,7 +84,7 @@ final class ClusterSessions {
     }
 
     List<Integer> getVoterIds() {
-        return voterIds;
+        return config.getReplicaIds();
     }
 
     SubmissionRouter getRouter() {
@@ -184,6 +191,7 @@ final class ClusterSessions {
         if (isClosed) {
             return;
         }
+        followDirectory();
         ReplicaSession target = findSubmissionTarget();
         leaderId = target != null && target.isLeader() ? target.getReplicaId() : 0;
         if (target != null && target.knowsLeader() && target.getTerm() > leaderTerm) {
@@ -207,7 +215,29 @@ final class ClusterSessions {
 
     void close() {
         isClosed = true;
-        sessions.forEach(ReplicaSession::close);
+        sessions.forEach(session -> session.close("the client is closed"));
+    }
+
+    /** Keeps a session with each current voter, unless the client is restricted to some replicas. */
+    private void followDirectory() {
+        ClusterDirectory directory = directorySelector.selectDirectory(sessions);
+        if (directory != null) {
+            config.learnDirectory(directory);
+        }
+        List<Integer> voterIds = config.getReplicaIds();
+        List<ReplicaSession> previous = sessions;
+        if (isPinned
+                || voterIds.equals(
+                        previous.stream().map(ReplicaSession::getReplicaId).toList())) {
+            return;
+        }
+        sessions = voterIds.stream()
+                .map(id -> Objects.requireNonNullElseGet(findSession(id), () -> new ReplicaSession(this, platform, id)))
+                .toList();
+        sessions.stream().filter(session -> !previous.contains(session)).forEach(ReplicaSession::openConnection);
+        previous.stream()
+                .filter(session -> !voterIds.contains(session.getReplicaId()))
+                .forEach(session -> session.close("it is no longer a voter"));
     }
 
     private @Nullable String describeFailure(ReplicaSession session) {

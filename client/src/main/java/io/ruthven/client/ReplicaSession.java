@@ -2,6 +2,7 @@ package io.ruthven.client;
 
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.protocol.handshake.HandshakeMessage.Welcome;
+import io.ruthven.protocol.wire.ClusterDirectory;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.ReadBarrier;
 import io.ruthven.protocol.wire.ReplicaStatus;
@@ -31,6 +32,7 @@ final class ReplicaSession implements RequestConnection.Observer {
     private @Nullable RequestConnection connection;
     private @Nullable Failure lastFailure;
     private LeaderNotice notice = NO_NOTICE;
+    private @Nullable ClusterDirectory directory;
     private boolean isAuthenticated;
 
     /** False while the replica has named no cluster. It might join another, so its notices do not count yet. */
@@ -159,9 +161,9 @@ final class ReplicaSession implements RequestConnection.Observer {
         }
     }
 
-    void close() {
+    void close(String reason) {
         if (connection != null) {
-            connection.close("the client is closed");
+            connection.close(reason);
         }
     }
 
@@ -187,11 +189,24 @@ final class ReplicaSession implements RequestConnection.Observer {
     }
 
     @Override
+    public void onDirectory(ClusterDirectory received) {
+        directory = received;
+        cluster.notifyChanged();
+    }
+
+    /** Returns null unless the replica belongs to this client's cluster and has sent its directory. */
+    @Nullable
+    ClusterDirectory getDirectory() {
+        return isClusterVerified ? directory : null;
+    }
+
+    @Override
     public void onClosed(Failure failure) {
         connection = null;
         markAtTimeout = -1;
         lastFailure = failure;
         notice = NO_NOTICE;
+        directory = null;
         isAuthenticated = false;
         isClusterVerified = false;
         namedClusterId = null;

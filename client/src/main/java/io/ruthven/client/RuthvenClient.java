@@ -25,6 +25,7 @@ import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.slice.SliceMap;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.IntakeStatus;
+import io.ruthven.protocol.wire.MembershipChange;
 import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.RequestFailedException;
@@ -39,6 +40,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -95,11 +97,7 @@ public final class RuthvenClient implements AutoCloseable {
         commands = new CommandSender(platform, loop, sessions, settings);
         queries = new QuerySender(platform, sessions, settings);
         administration = new ClusterAdministration(
-                platform,
-                loop,
-                sessions,
-                config.getReplicaIds().size(),
-                settings.timeout().toNanos());
+                platform, loop, sessions, settings.timeout().toNanos());
         loop.execute(this::checkTimeouts);
     }
 
@@ -360,7 +358,7 @@ public final class RuthvenClient implements AutoCloseable {
 
     /** Like {@link #getStatus}, and includes the learners and shard servers unless this client is restricted to some replicas. */
     public CompletableFuture<ClusterStatus> getStatusWithLearners() {
-        List<Integer> otherIds = settings.isPinned()
+        Supplier<List<Integer>> otherIds = () -> settings.isPinned()
                 ? List.of()
                 : Stream.concat(
                                 config.getLearners().stream().map(LearnerAddress::getId),
@@ -397,6 +395,11 @@ public final class RuthvenClient implements AutoCloseable {
     /** Makes {@code replicaId}, or any follower for {@link ClientSettings#ANY_REPLICA}, the leader; returns its ID. */
     public CompletableFuture<Integer> transferLeadership(int replicaId) {
         return calls.startCall(() -> administration.transferLeadership(replicaId));
+    }
+
+    /** Adds or removes a voter or sets the preferred site, and returns the voters. After a timeout it is safe to repeat. */
+    public CompletableFuture<List<Integer>> changeMembership(MembershipChange change) {
+        return calls.startCall(() -> administration.changeMembership(change));
     }
 
     /** Returns the pinned cluster ID, or null before the first contact. Positions are meaningful only within it. */

@@ -12,6 +12,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One collection of the replicas' statuses. It runs on the client's event loop. */
@@ -32,10 +33,18 @@ final class StatusPoll {
         this.timeoutNs = timeoutNs;
     }
 
-    CompletableFuture<ClusterStatus> pollReplicas(List<Integer> replicaIds) {
-        return requestStatuses(replicaIds)
+    /** The first answers follow the replicas' directories, after which {@code replicaIds} may yield other IDs. */
+    CompletableFuture<ClusterStatus> pollReplicas(Supplier<List<Integer>> replicaIds) {
+        return requestStatuses(replicaIds.get())
+                .thenCompose(done -> requestStatuses(replicaIds.get().stream()
+                        .filter(id -> !replicas.containsKey(id) && !unreachable.containsKey(id))
+                        .toList()))
                 .thenCompose(done -> requestStatuses(listOutdatedIds()))
-                .thenApply(done -> combineAnswers());
+                .thenApply(done -> {
+                    replicas.keySet().retainAll(replicaIds.get());
+                    unreachable.keySet().retainAll(replicaIds.get());
+                    return combineAnswers();
+                });
     }
 
     private CompletableFuture<Void> requestStatuses(List<Integer> replicaIds) {

@@ -43,7 +43,15 @@ class LearnerCommandTest {
                     ReplicaAddress.formatAddress(ClusterConfig.load(configFile).getAddress(LEARNER_ID));
             String text = Files.readString(configFile);
             assertRefused(fixture, "already has replica 2", "learner", "add", "--address", address);
-            assertRefused(fixture, "must be above 1", "learner", "add", "--address", address, "--id", 1);
+            assertRefused(
+                    fixture,
+                    "ID 1 names both a voter and a learner",
+                    "learner",
+                    "add",
+                    "--address",
+                    address,
+                    "--id",
+                    1);
             assertRefused(fixture, "site 'a b'", "learner", "add", "--address", address, "--site", "a b");
             assertRefused(fixture, "has no learner 1", "learner", "remove", 1);
             assertRefused(fixture, "is a learner", "transfer-leadership", "--to", LEARNER_ID);

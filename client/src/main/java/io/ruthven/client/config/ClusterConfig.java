@@ -1,6 +1,7 @@
 package io.ruthven.client.config;
 
 import io.ruthven.protocol.handshake.Token;
+import io.ruthven.protocol.wire.ClusterDirectory;
 import io.ruthven.runtime.Platform;
 import io.ruthven.runtime.nio.NioPlatform;
 import java.net.InetSocketAddress;
@@ -11,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster's addresses and one principal's credential. Both follow changes to their files while a platform from
- * {@link #openPlatform} runs. The number of voters and the use of TLS cannot change.
+ * {@link #openPlatform} runs, and the servers also follow what the cluster reports. The use of TLS cannot change.
  */
 public final class ClusterConfig {
     private static final long RELOAD_INTERVAL_NS = 500_000_000;
@@ -31,8 +31,7 @@ public final class ClusterConfig {
     private final List<ReloadingFile<?>> files;
     private final @Nullable RevocationList revocations;
 
-    /** Every learner that {@link #getLearners} has returned, because a caller may dial it after its removal. */
-    private final Map<Integer, ReplicaAddress> listedLearners = new ConcurrentHashMap<>();
+    private final ServerRegistry servers;
 
     private ClusterConfig(
             Supplier<ClusterProperties> properties,
@@ -45,6 +44,7 @@ public final class ClusterConfig {
         this.token = token;
         this.tls = tls;
         this.files = files;
+        this.servers = new ServerRegistry(properties);
         this.revocations = tls == null ? null : new RevocationList(directory.getRevocationFile());
     }
 
@@ -93,12 +93,13 @@ public final class ClusterConfig {
         new TreeMap<>(addresses).forEach((id, address) -> replicas.add(new ReplicaAddress(id, address, null)));
         ClusterProperties properties =
                 new ClusterProperties(replicas, learners, topology, false, null, "", "", Map.of());
+        return of(() -> properties, token);
+    }
+
+    /** Creates a configuration without files. {@code properties} returns the same instance until they change. */
+    public static ClusterConfig of(Supplier<ClusterProperties> properties, @Nullable Token token) {
         return new ClusterConfig(
-                () -> properties,
-                new CredentialsDirectory(Path.of("")),
-                token == null ? null : () -> token,
-                null,
-                List.of());
+                properties, new CredentialsDirectory(Path.of("")), token == null ? null : () -> token, null, List.of());
     }
 
     /** Starts a production platform that uses this configuration's TLS credentials and reloads its files. */
@@ -108,24 +109,42 @@ public final class ClusterConfig {
         return platform;
     }
 
+    /** Returns what is configured, without what the cluster has reported. */
+    public ClusterProperties getProperties() {
+        return properties.get();
+    }
+
+    /** Internal: takes the voters, and every server that is not configured, from {@code received}. */
+    public void learnDirectory(ClusterDirectory received) {
+        servers.learnDirectory(received);
+    }
+
+    /** Returns what the cluster has last reported about its servers, or null. */
+    public @Nullable ClusterDirectory getDirectory() {
+        return servers.getDirectory();
+    }
+
+    /** Internal: returns the configured servers for a directory, with the roles that {@code roles} gives them. */
+    public List<ClusterDirectory.Server> listConfiguredServers(ClusterDirectory roles) {
+        return Servers.of(properties.get()).mergeDirectory(roles).listEntries();
+    }
+
     /** Returns the learners, which may change while the cluster runs. */
     public List<LearnerAddress> getLearners() {
-        ClusterProperties current = properties.get();
-        recordLearners(current);
-        return current.learners();
+        return servers.getServers().learners();
     }
 
     public boolean isLearner(int replicaId) {
         return getLearners().stream().anyMatch(learner -> learner.getId() == replicaId);
     }
 
-    /** Returns the shard servers in the order of their IDs, or an empty list. */
+    /** Returns the shard servers in the order of their IDs, or an empty list. They may change while the cluster runs. */
     public List<ShardAddress> getShards() {
-        return properties.get().topology().shards();
+        return servers.getServers().shards();
     }
 
     public boolean isShard(int replicaId) {
-        return properties.get().topology().hasShard(replicaId);
+        return getShards().stream().anyMatch(shard -> shard.getId() == replicaId);
     }
 
     /** Returns the slice count with which a new cluster starts. That of an existing cluster is in its slice map. */
@@ -133,9 +152,19 @@ public final class ClusterConfig {
         return properties.get().topology().sliceCount();
     }
 
-    /** Returns the IDs of the voters. */
+    /** Returns the IDs of the voters, which may change while the cluster runs. */
     public List<Integer> getReplicaIds() {
-        return properties.get().replicas().stream().map(ReplicaAddress::id).toList();
+        return servers.getServers().listVoterIds();
+    }
+
+    /** Returns whether {@link #getAddress} knows {@code serverId}. */
+    public boolean hasAddress(int serverId) {
+        return servers.findAddress(serverId) != null;
+    }
+
+    /** Returns the site of a voter or learner. */
+    public String getSite(int replicaId) {
+        return resolveReplica(replicaId).site();
     }
 
     public InetSocketAddress getAddress(int replicaId) {
@@ -178,14 +207,8 @@ public final class ClusterConfig {
     }
 
     private ReplicaAddress resolveReplica(int replicaId) {
-        ClusterProperties current = properties.get();
-        recordLearners(current);
-        ReplicaAddress learner = listedLearners.get(replicaId);
-        return learner != null ? learner : findReplica(current, replicaId);
-    }
-
-    private void recordLearners(ClusterProperties current) {
-        current.learners().forEach(learner -> listedLearners.put(learner.getId(), learner.replica()));
+        ReplicaAddress address = servers.findAddress(replicaId);
+        return address != null ? address : findReplica(properties.get(), replicaId);
     }
 
     private void scheduleReload(Platform platform, Executor worker) {
@@ -209,8 +232,8 @@ public final class ClusterConfig {
     }
 
     private static ClusterProperties requireCompatible(ClusterProperties updated, ClusterProperties initial) {
-        if (updated.replicas().size() != initial.replicas().size() || updated.tls() != initial.tls()) {
-            throw new IllegalArgumentException("the number of replicas and the setting tls cannot change at run time");
+        if (updated.tls() != initial.tls()) {
+            throw new IllegalArgumentException("the setting tls cannot change at run time");
         }
         return updated;
     }

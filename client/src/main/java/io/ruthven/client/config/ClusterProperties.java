@@ -5,24 +5,24 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The contents of cluster.properties.
  *
- * @param replicas the voters, with IDs from 1 in order
- * @param learners in the order of their IDs, which are above those of the voters and may have gaps
+ * @param replicas the voters in the order of their IDs. They form the cluster at its bootstrap; later its log decides
+ * @param learners in the order of their IDs
  * @param credentialsDirectory relative to the file's directory
  * @param principal the identity that a client uses; replica K uses {@code replica-K} instead
  * @param serverSettings the entries {@code server.NAME} by NAME, which only a replica interprets
@@ -39,21 +39,14 @@ public record ClusterProperties(
     public static final String DEFAULT_CREDENTIALS_DIRECTORY = "credentials";
     public static final String DEFAULT_PRINCIPAL = "admin";
     public static final String LEARNER_PREFIX = "learner.";
-    private static final String VOTER_PREFIX = "replica.";
+    public static final String VOTER_PREFIX = "replica.";
     private static final String SERVER_PREFIX = "server.";
 
     public ClusterProperties {
-        Set<Integer> learnerIds = new HashSet<>();
-        for (LearnerAddress learner : learners) {
-            checkIdAboveVoters("learner", learner.getId(), replicas.size());
-            learnerIds.add(learner.getId());
-        }
-        for (ShardAddress shard : topology.shards()) {
-            checkIdAboveVoters("shard server", shard.getId(), replicas.size());
-            if (learnerIds.contains(shard.getId())) {
-                throw new IllegalArgumentException("ID " + shard.getId() + " names both a learner and a shard server");
-            }
-        }
+        Map<Integer, String> kindsById = new HashMap<>();
+        replicas.forEach(voter -> registerId(kindsById, "voter", voter.id()));
+        learners.forEach(learner -> registerId(kindsById, "learner", learner.getId()));
+        topology.shards().forEach(shard -> registerId(kindsById, "shard server", shard.getId()));
     }
 
     /** Returns the voters, then the learners, then the shard servers. */
@@ -68,11 +61,13 @@ public record ClusterProperties(
 
     /** Returns all IDs for a message, such as {@code 1 to 3, 5}. */
     public String formatIds() {
-        return "1 to " + replicas.size()
-                + listAllReplicas().stream()
-                        .skip(replicas.size())
-                        .map(replica -> ", " + replica.id())
-                        .collect(Collectors.joining());
+        int rangeLength = (int) IntStream.range(0, replicas.size())
+                .takeWhile(index -> replicas.get(index).id() == index + 1)
+                .count();
+        return Stream.concat(
+                        Stream.of("1 to " + rangeLength).filter(range -> rangeLength > 0),
+                        listAllReplicas().stream().skip(rangeLength).map(replica -> String.valueOf(replica.id())))
+                .collect(Collectors.joining(", "));
     }
 
     public static boolean requiresTls(List<ReplicaAddress> replicas) {
@@ -86,10 +81,7 @@ public record ClusterProperties(
     /** Throws {@link IllegalArgumentException} if {@code text} is invalid. */
     public static ClusterProperties parse(String text) throws IOException {
         Settings settings = new Settings(text);
-        List<ReplicaAddress> replicas = new ArrayList<>();
-        do {
-            replicas.add(takeReplica(settings, VOTER_PREFIX, replicas.size() + 1));
-        } while (settings.getNames().contains("replica." + (replicas.size() + 1) + ".address"));
+        List<ReplicaAddress> replicas = takeVoters(settings);
         Map<String, String> serverSettings = new TreeMap<>();
         for (String name : settings.getNames()) {
             if (name.startsWith(SERVER_PREFIX)) {
@@ -124,7 +116,7 @@ public record ClusterProperties(
 
     public String formatText() {
         List<String> lines = new ArrayList<>();
-        replicas.forEach(replica -> lines.add(formatReplica(VOTER_PREFIX, replica)));
+        replicas.forEach(replica -> lines.add(formatVoter(replica)));
         learners.forEach(learner -> lines.add(learner.formatText()));
         topology.shards().forEach(shard -> lines.add(shard.formatText()));
         if (!topology.shards().isEmpty()) {
@@ -140,6 +132,14 @@ public record ClusterProperties(
         return String.join("\n", lines) + "\n";
     }
 
+    /** Returns the lines that define {@code voter}. They omit the default site, because release 0.3.0 refuses the setting. */
+    public static String formatVoter(ReplicaAddress voter) {
+        String text = formatReplica(VOTER_PREFIX, voter);
+        return voter.site().equals(LearnerAddress.DEFAULT_SITE)
+                ? text
+                : text + "\n" + VOTER_PREFIX + voter.id() + ".site=" + voter.site();
+    }
+
     static String formatReplica(String prefix, ReplicaAddress replica) {
         String text = prefix + replica.id() + ".address=" + ReplicaAddress.formatAddress(replica.address());
         InetSocketAddress httpAddress = replica.httpAddress();
@@ -148,10 +148,11 @@ public record ClusterProperties(
                 : text + "\n" + prefix + replica.id() + ".http_address=" + ReplicaAddress.formatAddress(httpAddress);
     }
 
-    private static void checkIdAboveVoters(String serverKind, int id, int voterCount) {
-        if (id <= voterCount) {
-            throw new IllegalArgumentException(
-                    serverKind + " ID " + id + " must be above " + voterCount + ", the ID of the last voter");
+    private static void registerId(Map<Integer, String> kindsById, String serverKind, int id) {
+        ReplicaAddress.checkId(serverKind, id);
+        String otherKind = kindsById.put(id, serverKind);
+        if (otherKind != null) {
+            throw new IllegalArgumentException("ID " + id + " names both a " + otherKind + " and a " + serverKind);
         }
     }
 
@@ -174,6 +175,17 @@ public record ClusterProperties(
                 shards,
                 settings.takeOptional("slices", Integer::valueOf)
                         .orElse(shards.isEmpty() ? 1 : ShardTopology.DEFAULT_SLICE_COUNT));
+    }
+
+    /** Without any voter, the error names the address of the first. */
+    private static List<ReplicaAddress> takeVoters(Settings settings) {
+        List<Integer> ids = listIds(settings, VOTER_PREFIX).toList();
+        return (ids.isEmpty() ? List.of(1) : ids)
+                .stream()
+                        .map(id -> takeReplica(settings, VOTER_PREFIX, id)
+                                .withSite(settings.takeOptional(VOTER_PREFIX + id + ".site", Function.identity())
+                                        .orElse(LearnerAddress.DEFAULT_SITE)))
+                        .toList();
     }
 
     private static List<LearnerAddress> takeLearners(Settings settings) {

@@ -5,15 +5,29 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Where a replica listens. It serves no HTTP if {@code httpAddress} is null. */
+/** Where a replica listens. It serves no HTTP if {@code httpAddress} is null. {@code site} is that of a voter. */
 public record ReplicaAddress(
-        int id, InetSocketAddress address, @Nullable InetSocketAddress httpAddress) {
+        int id, InetSocketAddress address, @Nullable InetSocketAddress httpAddress, String site) {
     private static final Pattern HOST_AND_PORT = Pattern.compile("(?:([\\w.-]+)|\\[([\\p{XDigit}:.]+)\\]):(\\d{1,5})");
     private static final Pattern LOOPBACK_HOST = Pattern.compile("localhost|127(\\.\\d{1,3}){3}|::1|(0:){7}1");
     private static final Pattern GROUP_NAME = Pattern.compile("[\\w-]{1,32}");
 
     /** The wire format has one byte for a replica ID. */
     private static final int MAX_ID = 255;
+
+    public ReplicaAddress {
+        checkGroupName("site", site);
+    }
+
+    /** Creates an address in the default site. */
+    public ReplicaAddress(int id, InetSocketAddress address, @Nullable InetSocketAddress httpAddress) {
+        this(id, address, httpAddress, LearnerAddress.DEFAULT_SITE);
+    }
+
+    /** Returns a copy in {@code newSite}. */
+    public ReplicaAddress withSite(String newSite) {
+        return new ReplicaAddress(id, address, httpAddress, newSite);
+    }
 
     /** Parses {@code host:port} or {@code [IPv6]:port}. The host is resolved on each connection attempt. */
     public static InetSocketAddress parseAddress(String text) {

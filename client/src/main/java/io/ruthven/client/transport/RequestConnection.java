@@ -6,6 +6,7 @@ import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.handshake.HandshakeMessage.Refusal;
 import io.ruthven.protocol.handshake.HandshakeMessage.Welcome;
 import io.ruthven.protocol.handshake.Purpose;
+import io.ruthven.protocol.wire.ClusterDirectory;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Frame;
 import io.ruthven.protocol.wire.Request;
@@ -33,6 +34,8 @@ public final class RequestConnection {
         default void onWelcome(Welcome welcome) {}
 
         default void onNotice(Response.LeaderNotice notice) {}
+
+        default void onDirectory(ClusterDirectory directory) {}
 
         /** Runs before the unanswered requests fail. */
         default void onClosed(Failure failure) {}
@@ -264,6 +267,8 @@ public final class RequestConnection {
             }
             if (frame.message() instanceof Response.LeaderNotice notice) {
                 observer.onNotice(notice);
+            } else if (frame.message() instanceof ClusterDirectory directory) {
+                observer.onDirectory(directory);
             } else if (frame.message() instanceof Response.PacingNotice notice) {
                 maxPacingIntervalNs = notice.maxIntervalMicros() * 1000L;
             } else if (frame.message() instanceof Response response) {

@@ -19,7 +19,8 @@ class ClusterConfigTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             tsl=true | unknown setting tsl
-            replica.3.address=localhost:3 | unknown setting replica.3.address
+            replica.3.http_address=localhost:3 | unknown setting replica.3.http_address
+            replica.256.address=localhost:3 | voter ID 256 exceeds the limit of 255
             tls=yes | setting tls has the invalid value 'yes': expected true or false
             replica.2.address=host | expected host:port
             replica.2.address=192.0.2.1:1;tls=false | tls=false is allowed only if every address is a loopback address
@@ -61,7 +62,7 @@ class ClusterConfigTest {
         assertThatThrownBy(() -> ClusterProperties.parse(text + "learner.3.address=localhost:5"))
                 .hasMessage("ID 3 names both a learner and a shard server");
         assertThatThrownBy(() -> ClusterProperties.parse(text.replace("shard.3.", "shard.1.")))
-                .hasMessageStartingWith("shard server ID 1 must be above 1");
+                .hasMessageStartingWith("ID 1 names both a voter and a shard server");
         assertThatThrownBy(() -> ClusterProperties.parse(text.replace("localhost:4", "192.0.2.1:4")))
                 .hasMessageContaining("every address is a loopback address");
     }

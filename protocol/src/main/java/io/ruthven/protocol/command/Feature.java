@@ -11,6 +11,9 @@ public enum Feature {
     /** Rows may be on shard servers instead of the voters. */
     SHARD_SERVERS(4),
 
+    /** The log holds changes of the voter list, and the number of reports that confirm a checksum. */
+    VOTER_CHANGES(4),
+
     /** A cut may consist of a root and pieces. */
     CUT_FORMAT_2(4),
 

@@ -16,6 +16,9 @@ public sealed interface HandshakeMessage {
     /** The first version with pacing notices. It changes nothing for connections other than sessions. */
     int PACING_VERSION = 3;
 
+    /** The first version whose sessions receive a {@code ClusterDirectory}. */
+    int DIRECTORY_VERSION = 3;
+
     int MAX_FRAME_BYTES = 1024;
 
     byte[] encode();

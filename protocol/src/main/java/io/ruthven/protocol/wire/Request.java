@@ -119,6 +119,17 @@ public sealed interface Request extends Message {
         }
     }
 
+    /**
+     * The leader answers {@link Response.Done} once {@code change} has committed. Until then it takes the next step and
+     * answers with a retryable failure, so the sender repeats the request.
+     */
+    record ChangeMembership(MembershipChange change) implements Request {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            change.encode(writer);
+        }
+    }
+
     /** Answered by {@link Response.Data} as soon as the part is rendered. */
     record GetCutPart(long position, int partIndex) implements Request {
         @Override

@@ -13,6 +13,7 @@ public sealed interface Response extends Message
                 Response.Failure,
                 Response.LeaderNotice,
                 Response.PacingNotice,
+                ClusterDirectory,
                 ReplicaStatus,
                 IntakeStatus {
 
