@@ -12,6 +12,7 @@ import io.ruthven.protocol.slice.RowDigest;
  * <pre>
  * keys         256 x u64  ascending; unused slots hold NO_KEY, so a search needs no row count
  * dates        256 x u48  the RowDates of each row: 14 bits of scales, 18 of the first date, 16 of the last
+ * filter       256 bytes  the InstrumentFilter
  * offsets      257 x u16  the start of each row's fields in the page; unused slots hold the end of the last row
  * descriptors  256 x u16  the first row always starts an account, so a page does not depend on its predecessor
  * fields                 without gaps
@@ -24,7 +25,7 @@ final class Page {
     static final long NO_KEY = Long.MAX_VALUE;
 
     /** Leaves 10 bytes per row for fields, which typically take 7. A page of longer rows splits earlier. */
-    static final int BYTES = 29 * ROW_CAPACITY;
+    static final int BYTES = 30 * ROW_CAPACITY;
 
     /** A cash scale below 64, times 256, plus a quantity scale. */
     static final int SCALES_BITS = 14;
@@ -32,7 +33,8 @@ final class Page {
     private static final int MAX_FIRST_DATE = Integer.MAX_VALUE >> SCALES_BITS;
     private static final int DATES_BYTES = Integer.BYTES + Short.BYTES;
     private static final int DATES_START = ROW_CAPACITY * Long.BYTES;
-    private static final int OFFSETS_START = DATES_START + ROW_CAPACITY * DATES_BYTES;
+    static final int FILTER_START = DATES_START + ROW_CAPACITY * DATES_BYTES;
+    private static final int OFFSETS_START = FILTER_START + InstrumentFilter.BYTES;
     private static final int DESCRIPTORS_START = OFFSETS_START + (ROW_CAPACITY + 1) * Short.BYTES;
     private static final int FIELDS_START = DESCRIPTORS_START + ROW_CAPACITY * RowFormat.DESCRIPTOR_BYTES;
     private static final int MAX_GROWABLE_END = BYTES - RowFormat.MAX_FIELD_BYTES - RowFormat.OVERRUN_BYTES;
@@ -224,6 +226,7 @@ final class Page {
         int movedCount = rowCount - slot;
         moveColumns(slab, base, slot, slot + 1, movedCount);
         Bytes.putLong(slab, base + slot * Long.BYTES, key);
+        InstrumentFilter.addKey(slab, base, key);
         putDates(slab, base, slot, MAX_FIRST_DATE, 0, 0);
         Bytes.putShort(slab, locateDescriptor(base, slot), 0);
         if (movedCount > 0) {
@@ -252,6 +255,7 @@ final class Page {
             RowFormat.putFields(slab, end, descriptor, previousKey, key, quantity, high, low);
             end += RowFormat.getFieldsLength(descriptor);
             Bytes.putLong(slab, base + slot * Long.BYTES, key);
+            InstrumentFilter.addKey(slab, base, key);
             putDates(slab, base, slot, RowDates.getFirst(dates), RowDates.getLast(dates), RowDates.getScales(dates));
             Bytes.putShort(slab, locateOffset(base, slot + 1), end - base);
             Bytes.putShort(slab, locateDescriptor(base, slot), descriptor);
@@ -290,6 +294,7 @@ final class Page {
     static void clear(byte[] slab, int base) {
         Bytes.putShort(slab, locateOffset(base, 0), FIELDS_START);
         truncate(slab, base, 0);
+        InstrumentFilter.rebuildFilter(slab, base);
     }
 
     /** A key is encoded relative to its predecessor, so it must be encoded again when that changes. */

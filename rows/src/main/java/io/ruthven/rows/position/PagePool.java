@@ -4,6 +4,7 @@ import io.ruthven.protocol.Slabs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 
@@ -31,8 +32,18 @@ public final class PagePool {
 
         private volatile boolean released;
 
-        private Pin(long epoch) {
+        private final AtomicLong poolCopyCount;
+        private final long initialCopyCount;
+
+        private Pin(long epoch, AtomicLong poolCopyCount) {
             this.epoch = epoch;
+            this.poolCopyCount = poolCopyCount;
+            initialCopyCount = poolCopyCount.get();
+        }
+
+        /** Returns an upper bound on the pages that this pin retains. May be called on any thread. */
+        long countCopiedPages() {
+            return poolCopyCount.get() - initialCopyCount;
         }
 
         /** May be called on any thread. */
@@ -43,6 +54,7 @@ public final class PagePool {
 
     private final LongStack freePages = new LongStack();
     private final List<Pin> pins = new ArrayList<>();
+    private final AtomicLong copyCount = new AtomicLong();
     private byte[][] slabs = new byte[0][];
     private long epoch = 1;
     private long newestPinnedEpoch;
@@ -93,6 +105,7 @@ public final class PagePool {
 
     int copyPage(int pageId) {
         int copyId = allocatePage();
+        copyCount.lazySet(copyCount.get() + 1);
         System.arraycopy(getSlab(pageId), Page.getBase(pageId), getSlab(copyId), Page.getBase(copyId), Page.BYTES);
         return copyId;
     }
@@ -114,7 +127,7 @@ public final class PagePool {
 
     Pin pinPages() {
         newestPinnedEpoch = epoch++;
-        Pin pin = new Pin(newestPinnedEpoch);
+        Pin pin = new Pin(newestPinnedEpoch, copyCount);
         pins.add(pin);
         return pin;
     }

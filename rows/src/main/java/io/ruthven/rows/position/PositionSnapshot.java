@@ -3,6 +3,7 @@ package io.ruthven.rows.position;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.cut.ChunkWriter;
 import io.ruthven.protocol.cut.RowBatch;
+import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.slice.RowDigest;
 import io.ruthven.protocol.slice.SliceSummary;
 import java.io.IOException;
@@ -44,6 +45,31 @@ public final class PositionSnapshot implements AutoCloseable {
         SliceSummary summary = sumSummaries(accountDigest, ShardSnapshot::recomputeSummary);
         checkOpen();
         return summary;
+    }
+
+    /** Returns the rows of {@code instrumentId}, or all for 0. It reads one word of each page, and the pages that may match. */
+    public RowScan scanInstrument(int instrumentId) {
+        checkOpen();
+        return new RowScan(shards, 0, Page.NO_KEY - 1, instrumentId);
+    }
+
+    /** Returns the rows of an account, or only that of {@code instrumentId} if it is not 0. */
+    public RowScan scanAccount(int accountId, int instrumentId) {
+        checkOpen();
+        return new RowScan(
+                new ShardSnapshot[] {shards[PositionStore.getShardIndex(accountId, shards.length)]},
+                RowKey.pack(accountId, instrumentId),
+                RowKey.pack(accountId, instrumentId == 0 ? Integer.MAX_VALUE : instrumentId),
+                0);
+    }
+
+    /** Returns an upper bound on the memory that writes have copied because this snapshot is open. */
+    public long getCopiedBytes() {
+        long pageCount = 0;
+        for (ShardSnapshot shard : shards) {
+            pageCount += shard.pin().countCopiedPages();
+        }
+        return pageCount * Page.BYTES;
     }
 
     /** Appends {@code count} rows to {@code output}, starting at index {@code firstRow} of the key order. */

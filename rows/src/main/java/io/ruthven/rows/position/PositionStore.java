@@ -307,6 +307,10 @@ public final class PositionStore {
     }
 
     private Shard getShard(int accountId) {
-        return shards[(int) (((long) IdHash.hash(accountId) * shards.length) >>> 31)];
+        return shards[getShardIndex(accountId, shards.length)];
+    }
+
+    static int getShardIndex(int accountId, int shardCount) {
+        return (int) (((long) IdHash.hash(accountId) * shardCount) >>> 31);
     }
 }

@@ -266,6 +266,7 @@ final class PositionTable {
         rowCount--;
         int oldLength = Page.getFieldsLength(slab, base);
         Page.removeRow(slab, base, slot, directory.rowCounts[pageIndex]--);
+        InstrumentFilter.removeKey(slab, base, key);
         fieldBytes += Page.getFieldsLength(slab, base) - oldLength;
         int remainingCount = directory.rowCounts[pageIndex];
         if (remainingCount < MIN_PAGE_ROW_COUNT && pageCount > 1) {
@@ -360,7 +361,7 @@ final class PositionTable {
         return Page.hasKeyAt(slab, base, slot, key) ? decoder.decodeRow(slab, base, slot) : null;
     }
 
-    private static Balance readBalance(byte[] slab, int base, int slot) {
+    static Balance readBalance(byte[] slab, int base, int slot) {
         long dates = Page.getDates(slab, base, slot);
         return new Balance(
                 Page.getQuantity(slab, base, slot),
@@ -451,6 +452,8 @@ final class PositionTable {
         int upperId = pool.copyPage(lowerId);
         Page.truncate(pool.getSlab(lowerId), Page.getBase(lowerId), keptCount);
         Page.removeFirstRows(pool.getSlab(upperId), Page.getBase(upperId), keptCount, pageRowCount);
+        InstrumentFilter.rebuildFilter(pool.getSlab(lowerId), Page.getBase(lowerId));
+        InstrumentFilter.rebuildFilter(pool.getSlab(upperId), Page.getBase(upperId));
         long upperFirstKey = Page.getKey(pool.getSlab(upperId), Page.getBase(upperId), 0);
         directory.rowCounts[pageIndex] = (short) keptCount;
         directory.insertPage(pageIndex + 1, upperFirstKey, upperId, pool.getEpoch(), movedCount);

@@ -54,7 +54,7 @@ public final class IdSection {
         return digest[0];
     }
 
-    /** Returns a reader of exactly the entry with {@code id}, or null. Scans one part. */
+    /** Returns a reader of exactly the entry with {@code id}, or null. */
     public @Nullable ByteReader findEntry(int id) {
         EntryPart part = findPart(id);
         return part == null ? null : part.findEntry(id);
