@@ -25,6 +25,7 @@ import io.ruthven.protocol.command.InvalidCommandException;
 import io.ruthven.protocol.command.MarksChunk;
 import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.PutAccount;
+import io.ruthven.protocol.command.PutAccounts;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.RegisterShard;
@@ -120,6 +121,8 @@ final class AdminCommandHandler {
         return switch (command.getType()) {
             case PUT_INSTRUMENT -> ledger.putInstrument(((PutInstrument) command).instrument());
             case PUT_ACCOUNT -> applyAction(() -> ledger.putAccount(((PutAccount) command).account()));
+            case PUT_ACCOUNTS ->
+                applyAction(() -> ((PutAccounts) command).listAccounts().forEach(ledger::putAccount));
             case MARKS_CHUNK ->
                 applyUnlessDecided(command, marks.checkChunk((MarksChunk) command, catalogs.getReference()));
             case COMMIT_MARKS, COMMIT_DATED_MARKS ->
@@ -160,6 +163,7 @@ final class AdminCommandHandler {
                     CORRECTION,
                     GROUP,
                     OPENING_POSITION,
+                    OPENING_BATCH,
                     ADJUSTMENT,
                     TRANSFER,
                     EXPIRY,
@@ -209,6 +213,7 @@ final class AdminCommandHandler {
                     HEADER_REPORT -> {}
             case PUT_INSTRUMENT,
                     PUT_ACCOUNT,
+                    PUT_ACCOUNTS,
                     CREATE_PAST_CUT,
                     ADVANCE_LOG_TIME,
                     DISMISS_PENDING,
@@ -224,6 +229,7 @@ final class AdminCommandHandler {
                     CORRECTION,
                     GROUP,
                     OPENING_POSITION,
+                    OPENING_BATCH,
                     ADJUSTMENT,
                     TRANSFER,
                     EXPIRY,

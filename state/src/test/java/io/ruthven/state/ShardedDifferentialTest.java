@@ -49,6 +49,9 @@ class ShardedDifferentialTest {
         assertThat(refusedTypes)
                 .containsExactlyInAnyOrder(
                         CommandType.OPENING_POSITION,
+                        CommandType.OPENING_BATCH,
+                        // A booking that is dated before an opening batch reads its row.
+                        CommandType.TRANSFER,
                         CommandType.SPLIT,
                         CommandType.EXPIRY,
                         CommandType.DELIVERING_EXPIRY,

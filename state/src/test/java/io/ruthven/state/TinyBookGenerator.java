@@ -37,8 +37,11 @@ import io.ruthven.protocol.command.IdRecipe;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.command.MarksVersion;
+import io.ruthven.protocol.command.OpeningBatch;
 import io.ruthven.protocol.command.OpeningPosition;
+import io.ruthven.protocol.command.OpeningRows;
 import io.ruthven.protocol.command.PutAccount;
+import io.ruthven.protocol.command.PutAccounts;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.RegisterShard;
 import io.ruthven.protocol.command.ReleaseCut;
@@ -94,6 +97,7 @@ final class TinyBookGenerator {
             case 10 ->
                 List.of(
                         new PutAccount(new Account(1, name, "")),
+                        createPutAccounts(new Account(2, name, ""), new Account(1, name + "\u00e9", name)),
                         new UpdateAccount(new Account(2, name, name), Set.of(UpdateAccount.Field.DESK)));
             case 11 -> generateMarks(name).toCommands();
             case 12 ->
@@ -175,6 +179,14 @@ final class TinyBookGenerator {
         int instrumentId = selectInstrument();
         Command command = switch (random.nextInt(24)) {
             case 0 -> new OpeningPosition(id, 2, instrumentId, generateQuantity(), BigDecimal.ONE, "opening");
+            case 11 ->
+                new OpeningBatch(
+                        id,
+                        new OpeningRows.Builder()
+                                .addRow(2, instrumentId, generateQuantity(), BigDecimal.ONE)
+                                .addRow(Integer.MAX_VALUE, selectInstrument(), generateQuantity(), BigDecimal.TEN)
+                                .takeRows(),
+                        "opening");
             case 1 -> new Adjustment(id, 1, instrumentId, generateQuantity(), BigDecimal.ONE, "break");
             case 2 -> new Transfer(id, 1, 2, instrumentId, BigDecimal.ONE, BigDecimal.ONE, "give-up");
             case 3 -> new Split(id, instrumentId, 2, 1, "split");
@@ -197,6 +209,12 @@ final class TinyBookGenerator {
         };
         bookings.add(command);
         return command;
+    }
+
+    private static PutAccounts createPutAccounts(Account... accounts) {
+        PutAccounts.Builder builder = new PutAccounts.Builder();
+        List.of(accounts).forEach(builder::tryAddAccount);
+        return builder.takeCommand();
     }
 
     private Group generateAliasedGroup() {

@@ -14,6 +14,8 @@ public sealed interface Booking extends Command permits Trade, BackOfficeBooking
 
         void visitOpeningPosition(OpeningPosition opening);
 
+        void visitOpeningBatch(OpeningBatch batch);
+
         void visitAdjustment(Adjustment adjustment);
 
         void visitTransfer(Transfer transfer);

@@ -9,6 +9,7 @@ public sealed interface Command
                 Group,
                 PutInstrument,
                 PutAccount,
+                PutAccounts,
                 UpdateInstrument,
                 UpdateAccount,
                 MarksChunk,

@@ -50,6 +50,8 @@ public enum CommandType {
     DEFINE_SOURCE(60, Category.ADMINISTRATION, 4),
     FINISH_DATE(61, Category.ADMINISTRATION, 4),
     BIND_ID_RECIPE(62, Category.ADMINISTRATION, 4),
+    OPENING_BATCH(73, Category.ADMINISTRATION, 4),
+    PUT_ACCOUNTS(95, Category.ADMINISTRATION, 4),
     START_SHARDING(70, Category.INTERNAL, 4),
     REGISTER_SHARD(71, Category.SHARD, 4),
     ASSIGN_COPY(72, Category.INTERNAL, 4),
@@ -119,6 +121,7 @@ public enum CommandType {
         return switch (this) {
             case FILL, CANCEL, CORRECTION, GROUP, OPENING_POSITION, ADJUSTMENT, TRANSFER, EXPIRY, SPLIT -> true;
             case CHECKED_CANCEL, CHECKED_CORRECTION, DELIVERING_EXPIRY, REVERSAL -> true;
+            case OPENING_BATCH, PUT_ACCOUNTS -> true;
             case UPDATE_INSTRUMENT, UPDATE_ACCOUNT, QUANTITY_CANCEL, ALIASED_GROUP -> true;
             case RETIREMENT, DELETE_UNUSED_HISTORY, DEFINE_SOURCE, FINISH_DATE, BIND_ID_RECIPE -> false;
             case CREATE_CUT, RELEASE_CUT, SET_RETENTION, PIN_END_OF_DAY, FREEZE_DATES, CLOSE_DATES, DISMISS_PENDING ->
@@ -147,6 +150,8 @@ public enum CommandType {
             case GROUP -> Group.decodeBody(reader, false);
             case ALIASED_GROUP -> Group.decodeBody(reader, true);
             case OPENING_POSITION -> RowBooking.decodeBody(reader, OpeningPosition::new);
+            case OPENING_BATCH -> OpeningBatch.decodeBody(reader);
+            case PUT_ACCOUNTS -> PutAccounts.decodeBody(reader);
             case ADJUSTMENT -> RowBooking.decodeBody(reader, Adjustment::new);
             case TRANSFER -> Transfer.decodeBody(reader);
             case EXPIRY -> Expiry.decodeBody(reader, false);

@@ -5,7 +5,7 @@ import java.math.BigDecimal;
 /** Adds the balance that a row had before the trade date of {@code id}, unless the row already carries one. */
 public record OpeningPosition(
         FillId id, int accountId, int instrumentId, BigDecimal quantity, BigDecimal cash, String reason)
-        implements RowBooking {
+        implements RowBooking, OpeningBooking {
 
     public OpeningPosition {
         Fields.checkRowBooking(id, accountId, instrumentId, reason);

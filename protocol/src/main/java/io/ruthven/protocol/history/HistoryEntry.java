@@ -6,6 +6,7 @@ import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.OpeningBatch;
 import io.ruthven.protocol.command.Result;
 import java.math.BigDecimal;
 import java.time.LocalDate;
@@ -34,6 +35,20 @@ public record HistoryEntry(
     /** Returns the trade date of {@link #changes}, or null if the command is not a booking. */
     public @Nullable LocalDate getTradeDate() {
         return command instanceof Booking booking ? booking.id().tradeDate() : null;
+    }
+
+    /** Returns whether a change has this account and this instrument, of which 0 stands for any. */
+    public boolean hasChange(int accountId, int instrumentId) {
+        if (changes instanceof OpeningChanges openings) {
+            return openings.hasRow(accountId, instrumentId);
+        }
+        for (RowChange change : changes) {
+            if ((accountId == 0 || accountId == change.accountId())
+                    && (instrumentId == 0 || instrumentId == change.instrumentId())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Starts the value of a {@link RecordKind#COMMAND} record. An entry and its continuations have the same head. */
@@ -67,17 +82,22 @@ public record HistoryEntry(
         ByteReader value = new ByteReader(buffer, keyOffset + keyLength, valueLength);
         return switch (RecordKind.readTag(value)) {
             case FILL -> decodeFill(position, new ByteReader(buffer, keyOffset, keyLength + valueLength));
-            case COMMAND ->
-                new HistoryEntry(
-                        position,
-                        value.readLong(),
-                        value.readString(),
-                        Command.decode(value),
-                        Result.decode(value),
-                        value.readList(RowChange::decode),
-                        value.readBoolean());
+            case COMMAND -> decodeCommand(position, value);
             case CHAIN, CUT_ROOT -> null;
         };
+    }
+
+    private static HistoryEntry decodeCommand(long position, ByteReader value) {
+        long timestampMicros = value.readLong();
+        String principal = value.readString();
+        Command command = Command.decode(value);
+        Result result = Result.decode(value);
+        List<RowChange> changes = value.readList(RowChange::decode);
+        if (command instanceof OpeningBatch batch) {
+            // Only the own record of an applied batch has this type.
+            changes = new OpeningChanges(batch.rows());
+        }
+        return new HistoryEntry(position, timestampMicros, principal, command, result, changes, value.readBoolean());
     }
 
     private static HistoryEntry decodeFill(long position, ByteReader record) {

@@ -58,8 +58,7 @@ public record HistoryFilter(int accountId, int instrumentId, int firstEpochDay, 
     /** Applies every condition except the trade date. */
     public boolean matchesEntry(HistoryEntry entry) {
         boolean booked = entry.command() instanceof Booking && entry.result().status() == Status.APPLIED;
-        return (booked || allCommands)
-                && (selectsAllRows() || entry.changes().stream().anyMatch(this::matchesChange));
+        return (booked || allCommands) && (selectsAllRows() || entry.hasChange(accountId, instrumentId));
     }
 
     public void encode(ByteWriter writer) {

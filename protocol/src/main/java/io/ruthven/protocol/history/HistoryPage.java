@@ -22,6 +22,14 @@ public record HistoryPage(List<HistoryEntry> entries, long nextPosition, int nex
         page.writeRaw(buffer, keyOffset, keyLength + valueLength);
     }
 
+    /** Writes a record without a key for {@code entry}, which has at most {@link HistoryEntry#MAX_CHANGE_COUNT} changes. */
+    public static void writeEntry(ByteWriter page, HistoryEntry entry) {
+        ByteWriter value = new ByteWriter();
+        HistoryEntry.writeHead(value, entry.timestampMicros(), entry.principal(), entry.command(), entry.result());
+        HistoryEntry.writeTail(value, EncodedChanges.of(entry.changes()), 0, entry.continuation());
+        writeRecord(page, entry.position(), value.getArray(), 0, 0, value.getLength());
+    }
+
     public static void writeEnd(ByteWriter page, long nextPosition, int nextRecordIndex) {
         page.writeVarLong(0).writeVarLong(nextPosition);
         if (nextRecordIndex > 0) {

@@ -3,6 +3,7 @@ package io.ruthven.protocol.history;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Execution;
+import io.ruthven.protocol.command.OpeningRows;
 import io.ruthven.protocol.number.Decimals;
 import java.math.BigDecimal;
 
@@ -40,6 +41,10 @@ public record RowChange(int accountId, int instrumentId, BigDecimal quantity, Bi
     public static RowChange ofExecution(Execution execution, BigDecimal multiplier) {
         return ofPurchase(
                 execution.accountId(), execution.instrumentId(), execution.quantity(), execution.price(), multiplier);
+    }
+
+    public static RowChange ofOpeningRow(OpeningRows.Cursor row) {
+        return new RowChange(row.getAccountId(), row.getInstrumentId(), row.getQuantity(), row.getCash());
     }
 
     public RowChange negate() {

@@ -6,18 +6,27 @@ import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Genesis;
+import io.ruthven.protocol.command.OpeningBatch;
+import io.ruthven.protocol.command.OpeningRows;
+import io.ruthven.protocol.command.PutAccount;
+import io.ruthven.protocol.command.PutAccounts;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.HistoryFilter;
 import io.ruthven.protocol.history.HistoryPage;
 import io.ruthven.protocol.history.RecordKind;
+import io.ruthven.protocol.history.RowChange;
 import io.ruthven.state.booking.context.HistoryRecorder;
 import io.ruthven.state.history.HistoryRecord;
+import java.util.List;
 
 /** Filters records into one page of bounded size and scan time. It allocates nothing for a fill. */
 final class PageBuilder {
     private static final int TARGET_PAGE_BYTES = 960 << 10;
     static final int MAX_SCANNED_RECORDS = 1 << 17;
+
+    /** This many rows of a batch take about the time of a record. */
+    private static final int BATCHED_ROWS_PER_RECORD = 4;
 
     /** A change takes a few bytes here, but a whole line of an export. */
     private static final int MAX_CHANGE_COUNT = 1 << 15;
@@ -33,6 +42,10 @@ final class PageBuilder {
     private final ByteReader value = new ByteReader(new byte[0]);
     private int offeredCount;
     private int changeCount;
+
+    /** The rows and accounts of the offered batches. */
+    private int batchedCount;
+
     private long lastPosition;
     private int recordCountAtLastPosition;
     private boolean areDatesClosed;
@@ -51,7 +64,8 @@ final class PageBuilder {
         return (splitsPositions || position != lastPosition)
                 && (page.getLength() >= TARGET_PAGE_BYTES
                         || changeCount >= MAX_CHANGE_COUNT
-                        || offeredCount - skippedRecordCount >= MAX_SCANNED_RECORDS);
+                        || offeredCount - skippedRecordCount + batchedCount / BATCHED_ROWS_PER_RECORD
+                                >= MAX_SCANNED_RECORDS);
     }
 
     /** Returns whether an offered record closed every selected date, so that no later record is selected. */
@@ -88,6 +102,14 @@ final class PageBuilder {
 
     private void offerEntry(HistoryRecord record, boolean matchesDate) {
         HistoryEntry entry = HistoryRecorder.decodeEntry(record);
+        if (entry != null && entry.command() instanceof OpeningBatch batch) {
+            offerOpenings(entry, batch, matchesDate);
+            return;
+        }
+        if (entry != null && entry.command() instanceof PutAccounts put) {
+            offerAccounts(entry, put, matchesDate);
+            return;
+        }
         if (entry == null || !isVisibleToClients(entry.command())) {
             return;
         }
@@ -99,5 +121,28 @@ final class PageBuilder {
             changeCount += entry.changes().size();
             encoder.writeEntry(record, entry);
         }
+    }
+
+    /** Presents each row as an opening position, like the members of a group. */
+    private void offerOpenings(HistoryEntry entry, OpeningBatch batch, boolean matchesDate) {
+        batchedCount += batch.rows().getRowCount();
+        for (OpeningRows.Cursor row = batch.rows().openCursor(); matchesDate && row.advance(); ) {
+            if (filter.matchesRow(row.getAccountId(), row.getInstrumentId())) {
+                writeMember(entry, batch.toOpening(row), List.of(RowChange.ofOpeningRow(row)));
+            }
+        }
+    }
+
+    private void offerAccounts(HistoryEntry entry, PutAccounts put, boolean matchesDate) {
+        batchedCount += put.getAccountCount();
+        if (matchesDate && filter.matchesEntry(entry)) {
+            put.listAccounts().forEach(account -> writeMember(entry, new PutAccount(account), List.of()));
+        }
+    }
+
+    private void writeMember(HistoryEntry batch, Command member, List<RowChange> changes) {
+        changeCount += changes.size();
+        encoder.writeDerivedEntry(new HistoryEntry(
+                batch.position(), batch.timestampMicros(), batch.principal(), member, batch.result(), changes, false));
     }
 }

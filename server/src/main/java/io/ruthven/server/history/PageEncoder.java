@@ -20,6 +20,9 @@ sealed interface PageEncoder {
 
     void writeEntry(HistoryRecord record, HistoryEntry entry);
 
+    /** Writes an entry that has no record of its own. */
+    void writeDerivedEntry(HistoryEntry entry);
+
     /** Writes a {@link HistoryPage} for a reader of {@code protocolVersion}. */
     record Records(ByteWriter page, int protocolVersion, PrincipalExpander expander) implements PageEncoder {
         Records(int protocolVersion, List<String> principals) {
@@ -38,6 +41,11 @@ sealed interface PageEncoder {
             } else {
                 copyRecord(record.getPosition(), record);
             }
+        }
+
+        @Override
+        public void writeDerivedEntry(HistoryEntry entry) {
+            HistoryPage.writeEntry(page, entry);
         }
 
         private void copyRecord(long position, HistoryRecord record) {
@@ -67,6 +75,11 @@ sealed interface PageEncoder {
 
         @Override
         public void writeEntry(HistoryRecord record, HistoryEntry entry) {
+            writeDerivedEntry(entry);
+        }
+
+        @Override
+        public void writeDerivedEntry(HistoryEntry entry) {
             if (entry.result().status() != Status.APPLIED) {
                 return; // A rejection lists the rows that caused it.
             }

@@ -6,7 +6,6 @@ import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
-import io.ruthven.protocol.history.EncodedChanges;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.HistoryPage;
 import io.ruthven.protocol.wire.ErrorCode;
@@ -29,14 +28,18 @@ final class Version1Records {
             }
             return;
         }
-        ByteWriter value = new ByteWriter();
-        HistoryEntry.writeHead(
-                value,
-                entry.timestampMicros(),
-                entry.principal(),
-                command,
-                new Result(result.status(), result.position(), result.reason().downgradeTo(1)));
-        HistoryEntry.writeTail(value, EncodedChanges.of(entry.changes()), 0, entry.continuation());
-        HistoryPage.writeRecord(page, entry.position(), value.getArray(), 0, 0, value.getLength());
+        HistoryPage.writeEntry(
+                page,
+                new HistoryEntry(
+                        entry.position(),
+                        entry.timestampMicros(),
+                        entry.principal(),
+                        command,
+                        new Result(
+                                result.status(),
+                                result.position(),
+                                result.reason().downgradeTo(1)),
+                        entry.changes(),
+                        entry.continuation()));
     }
 }

@@ -5,6 +5,7 @@ import io.ruthven.protocol.command.CorporateAction;
 import io.ruthven.protocol.command.Expiry;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.OpeningBooking;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.Split;
 import java.math.BigDecimal;
@@ -152,7 +153,7 @@ final class Book {
     /** Version 1 does not protect an opening position, which it treats as a booking of the previous date. */
     boolean isOpenedAfter(Row row, LocalDate date) {
         return streamChanges(row)
-                .anyMatch(change -> change.cause() instanceof OpeningPosition opening
+                .anyMatch(change -> change.cause() instanceof OpeningBooking opening
                         && (change.position() > upgradePosition || opening.equals(importedOpenings.get(row)))
                         && !reversedIds.contains(opening.id())
                         && opening.id().tradeDate().isAfter(date));

@@ -8,7 +8,10 @@ import io.ruthven.protocol.command.Expiry;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.OpeningBatch;
+import io.ruthven.protocol.command.OpeningBooking;
 import io.ruthven.protocol.command.OpeningPosition;
+import io.ruthven.protocol.command.OpeningRows;
 import io.ruthven.protocol.command.Retirement;
 import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.Split;
@@ -53,10 +56,20 @@ final class RuleModel implements Booking.Visitor, CorporateAction.ActionVisitor 
 
     @Override
     public void visitOpeningPosition(OpeningPosition opening) {
-        Row row = new Row(opening.accountId(), opening.instrumentId(), opening.quantity(), opening.cash());
+        stageOpening(opening, new Row(opening.accountId(), opening.instrumentId(), opening.quantity(), opening.cash()));
+    }
+
+    @Override
+    public void visitOpeningBatch(OpeningBatch batch) {
+        for (OpeningRows.Cursor row = batch.rows().openCursor(); row.advance(); ) {
+            stageOpening(batch, new Row(row.getAccountId(), row.getInstrumentId(), row.getQuantity(), row.getCash()));
+        }
+    }
+
+    private void stageOpening(OpeningBooking opening, Row row) {
         Book.require(!book.isOpenedAfter(row, LocalDate.MIN)
                 && !book.hasChangeBefore(row, opening.id().tradeDate()));
-        Instrument instrument = book.requireInstrument(opening.instrumentId());
+        Instrument instrument = book.requireInstrument(row.instrumentId());
         Book.require(!book.lockedIds.contains(instrument.id())
                 || (!book.retiredRowAccountIds.contains(row.accountId())
                         && book.getRowsAt(book.position).stream()

@@ -10,6 +10,8 @@ import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.OpeningBatch;
+import io.ruthven.protocol.command.OpeningBooking;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
@@ -24,6 +26,8 @@ import io.ruthven.state.booking.action.ActionRules;
 import io.ruthven.state.booking.action.BulkChanges;
 import io.ruthven.state.booking.action.CorporateActionPlan;
 import io.ruthven.state.booking.context.BookingContext;
+import io.ruthven.state.booking.context.Delta;
+import io.ruthven.state.booking.context.OpeningBatchRows;
 import io.ruthven.state.booking.context.RejectionException;
 import io.ruthven.state.booking.context.StagedChanges;
 import io.ruthven.state.booking.trade.AttemptOrder;
@@ -92,11 +96,28 @@ final class Transaction implements Booking.Visitor {
         rejectIf(
                 context.hasBalanceBefore(opening.accountId(), opening.instrumentId(), epochDay),
                 Reason.ROW_HAS_BALANCE);
-        rejectIf(mayHaveRetiredRow(opening), Reason.ROW_HAS_BALANCE);
+        rejectIf(mayHaveRetiredRow(opening.accountId(), opening.instrumentId()), Reason.ROW_HAS_BALANCE);
         changes.addBooking(opening, List.of(change), epochDay - 1);
         if (!context.isVersion1()) {
             commitActions.add(() -> context.book().raiseOpeningDate(opening.instrumentId(), epochDay));
         }
+    }
+
+    @Override
+    public void visitOpeningBatch(OpeningBatch batch) {
+        OpeningBatchRows rows = OpeningBatchRows.resolve(context, batch);
+        int epochDay = batch.id().getEpochDay();
+        for (Delta row : rows.deltas()) {
+            if (context.book().mayHaveRow(row.accountId(), row.instrumentId())) {
+                rejectIf(
+                        context.hasBalanceBefore(row.accountId(), row.instrumentId(), epochDay),
+                        Reason.ROW_HAS_BALANCE);
+            }
+            rejectIf(mayHaveRetiredRow(row.accountId(), row.instrumentId()), Reason.ROW_HAS_BALANCE);
+        }
+        changes.addOpeningBatch(rows);
+        commitActions.add(() ->
+                rows.deltas().forEach(row -> context.book().raiseOpeningDate(row.instrumentId(), epochDay)));
     }
 
     @Override
@@ -134,11 +155,13 @@ final class Transaction implements Booking.Visitor {
             if (!context.isAtLeastVersion3()) {
                 commitActions.add(() -> reference.removeVersion1Action(action.instrumentId(), original.position()));
             }
-        } else if (original.command() instanceof OpeningPosition opening) {
+        } else if (original.command() instanceof OpeningBooking) {
             negateChanges(reversal, original, originalId.getEpochDay() - 1);
             changes.markOpeningAsCleared(originalId.getEpochDay());
-            commitActions.add(() -> context.positions()
-                    .clearOpening(opening.accountId(), opening.instrumentId(), originalId.getEpochDay()));
+            for (RowChange row : original.changes()) {
+                commitActions.add(() -> context.positions()
+                        .clearOpening(row.accountId(), row.instrumentId(), originalId.getEpochDay()));
+            }
         } else {
             negateChanges(reversal, original, originalId.getEpochDay());
         }
@@ -167,16 +190,16 @@ final class Transaction implements Booking.Visitor {
      * Only the instrument and the account of a retired row are kept, so each combination of those counts as one. Before
      * version 3, the only trace of the account is its cash.
      */
-    private boolean mayHaveRetiredRow(OpeningPosition opening) {
+    private boolean mayHaveRetiredRow(int accountId, int instrumentId) {
         Catalogs catalogs = context.catalogs();
-        if (!catalogs.getReference().hasLockedUnits(opening.instrumentId())) {
+        if (!catalogs.getReference().hasLockedUnits(instrumentId)) {
             return false;
         }
-        Instrument instrument = CorporateActionPlan.requireInstrument(catalogs, opening.instrumentId());
-        return catalogs.getReference().hasRetiredRows(opening.accountId())
+        Instrument instrument = CorporateActionPlan.requireInstrument(catalogs, instrumentId);
+        return catalogs.getReference().hasRetiredRows(accountId)
                 || context.book()
                                 .findBalance(
-                                        opening.accountId(),
+                                        accountId,
                                         CorporateActionPlan.findCashInstrument(catalogs, instrument)
                                                 .id())
                         != null;

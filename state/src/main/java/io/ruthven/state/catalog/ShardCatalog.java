@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShardCatalog {
     private SliceMap map;
     private final SliceAllowances allowances;
+    private final HighestKeys highestKeys = new HighestKeys();
     private PersistentMap<Integer, RegisterShard> registrations = new PersistentMap<>();
     private PersistentMap<Long, CutReports> unconfirmedCuts = new PersistentMap<>();
     private RetiredIds instrumentsWithRows = RetiredIds.EMPTY;
@@ -66,6 +67,10 @@ public final class ShardCatalog {
         return allowances;
     }
 
+    public HighestKeys getHighestKeys() {
+        return highestKeys;
+    }
+
     public boolean hasRows(int instrumentId) {
         return instrumentsWithRows.containsId(instrumentId);
     }
@@ -96,6 +101,7 @@ public final class ShardCatalog {
 
     ShardCatalog copy() {
         ShardCatalog copy = new ShardCatalog(map, allowances.copy());
+        copy.highestKeys.copyFrom(highestKeys);
         copy.registrations = registrations;
         copy.unconfirmedCuts = unconfirmedCuts;
         copy.instrumentsWithRows = instrumentsWithRows;
@@ -105,6 +111,7 @@ public final class ShardCatalog {
     void encode(ByteWriter writer) {
         map.encode(writer);
         allowances.encode(writer);
+        highestKeys.encode(writer);
         writer.writeList(registrations.values(), RegisterShard::encodeBody);
         writer.writeList(unconfirmedCuts.values(), CutReports::encode);
         instrumentsWithRows.encode(writer);
@@ -114,6 +121,7 @@ public final class ShardCatalog {
         SliceMap map = SliceMap.decode(reader);
         ShardCatalog catalog = new ShardCatalog(map, new SliceAllowances(map.getSliceCount()));
         catalog.allowances.decode(reader);
+        catalog.highestKeys.decode(reader);
         reader.readList(input -> (RegisterShard) CommandType.REGISTER_SHARD.decodeBody(input))
                 .forEach(catalog::registerShard);
         reader.readList(CutReports::decode).forEach(catalog::putReports);

@@ -4,19 +4,24 @@ import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandType;
+import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.FillView;
+import io.ruthven.protocol.command.OpeningRows;
 import io.ruthven.protocol.command.PutAccount;
+import io.ruthven.protocol.command.PutAccounts;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.feed.ChangeSink;
 import io.ruthven.protocol.feed.FeedEvent;
+import io.ruthven.protocol.history.BatchScales;
 import io.ruthven.protocol.history.ChangeDates;
 import io.ruthven.protocol.history.FillTrailer;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.RecordKind;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.protocol.number.Decimals;
+import io.ruthven.rows.position.RowDates;
 import io.ruthven.state.history.HistoryRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +36,7 @@ public final class ChangeExtractor {
     private final ByteReader changes = new ByteReader(new byte[0]);
     private final FillView fill = new FillView();
     private final FillTrailer trailer = new FillTrailer();
+    private final BatchScales batchScales = new BatchScales();
     private long cashHigh;
     private long cashLow;
 
@@ -87,6 +93,15 @@ public final class ChangeExtractor {
             return null;
         }
         CommandType type = CommandType.fromCode(Byte.toUnsignedInt(record.getBuffer()[commandOffset]));
+        if (type == CommandType.OPENING_BATCH) {
+            extractOpenings(record, commandOffset + 1, commandLength - 1, sink);
+            return null;
+        }
+        if (type == CommandType.PUT_ACCOUNTS) {
+            PutAccounts.readAccounts(
+                    changes.wrap(record.getBuffer(), commandOffset + 1, commandLength - 1), sink::putAccount);
+            return null;
+        }
         if (type != CommandType.PUT_ACCOUNT && !FeedEvent.isEventType(type)) {
             return null;
         }
@@ -126,10 +141,37 @@ public final class ChangeExtractor {
         }
     }
 
+    private void extractOpenings(HistoryRecord record, int bodyOffset, int bodyLength, ChangeSink sink) {
+        FillId.decode(changes.wrap(record.getBuffer(), bodyOffset, bodyLength));
+        int byteCount = changes.readVarInt(changes.getRemaining());
+        OpeningRows.Cursor row =
+                new OpeningRows.Cursor(changes.wrap(changes.getArray(), changes.getOffset(), byteCount));
+        batchScales.read(value);
+        int rowDate = RowDates.encodeOpening(record.getTradeDate());
+        for (int index = 0; row.advance(); index++) {
+            int scales = batchScales.getScales(index);
+            int quantityExponent = ChangeSink.getQuantityScale(scales) - row.getQuantityScale();
+            cashHigh = row.getCashHigh();
+            cashLow = row.getCashLow();
+            rescaleCash(ChangeSink.getCashScale(scales) - row.getCashScale());
+            sink.addDelta(
+                    RowKey.pack(row.getAccountId(), row.getInstrumentId()),
+                    rowDate,
+                    scales,
+                    row.getUnscaledQuantity() * Decimals.getPowerOfTen(quantityExponent),
+                    cashHigh,
+                    cashLow);
+        }
+    }
+
     private void readCash(int cashScale) {
         int exponent = cashScale - changes.readUnsignedByte();
         cashLow = changes.readSignedVarLong();
         cashHigh = changes.readSignedVarLong() ^ (cashLow >> 63);
+        rescaleCash(exponent);
+    }
+
+    private void rescaleCash(int exponent) {
         multiplyCash(Decimals.getPowerOfTen(exponent / 2));
         multiplyCash(Decimals.getPowerOfTen(exponent - exponent / 2));
     }

@@ -5,7 +5,7 @@ import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Expiry;
 import io.ruthven.protocol.command.FillId;
-import io.ruthven.protocol.command.OpeningPosition;
+import io.ruthven.protocol.command.OpeningBooking;
 import io.ruthven.protocol.command.RebookedIds;
 import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.Status;
@@ -91,8 +91,7 @@ final class DatedChangeReader implements Consumer<HistoryRecord> {
         if (annotatedCount < annotation.entryCount()) {
             annotatedCount++;
             emitChanges(entry, annotation.unitsEpochDay(), annotation.actionPosition());
-        } else if (entry.result().status() == Status.APPLIED
-                && entry.changes().stream().anyMatch(this::isSelected)) {
+        } else if (entry.result().status() == Status.APPLIED && entry.hasChange(0, instrumentId)) {
             if (entry.command() instanceof Amendment) {
                 amendmentEntries.add(entry);
             } else {
@@ -103,7 +102,7 @@ final class DatedChangeReader implements Consumer<HistoryRecord> {
 
     /** A reversal is in the units of its original, and an opening position in those of the previous day. */
     private int resolveUnitsEpochDay(Booking booking) {
-        if (booking instanceof OpeningPosition && instrumentId != ALL_INSTRUMENTS) {
+        if (booking instanceof OpeningBooking && instrumentId != ALL_INSTRUMENTS) {
             openingIds.add(booking.id());
         }
         FillId id = booking instanceof Reversal reversal ? reversal.originalId() : booking.id();

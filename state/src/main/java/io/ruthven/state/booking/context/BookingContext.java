@@ -7,7 +7,7 @@ import io.ruthven.protocol.command.Expiry;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.InstrumentUnits;
-import io.ruthven.protocol.command.OpeningPosition;
+import io.ruthven.protocol.command.OpeningBooking;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.RebookedIds;
 import io.ruthven.protocol.command.Split;
@@ -151,7 +151,7 @@ public record BookingContext(
     /** Returns the date that the changes of {@code booking} give their rows. */
     int getRowDate(Booking booking) {
         int epochDay = booking.id().getEpochDay();
-        if (booking instanceof OpeningPosition) {
+        if (booking instanceof OpeningBooking) {
             return isVersion1() ? epochDay - 1 : RowDates.encodeOpening(epochDay);
         }
         return epochDay;

@@ -6,6 +6,7 @@ import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.OpeningBatch;
 import io.ruthven.protocol.history.ChangeDates;
 import io.ruthven.protocol.history.EncodedChanges;
 import io.ruthven.protocol.history.HistoryEntry;
@@ -63,8 +64,11 @@ public final class BookingRecords {
         return keyLength;
     }
 
-    /** Omits a cancel's quantity, which readers of release 0.2.0 cannot decode. */
+    /** Omits a cancel's quantity, which readers of release 0.2.0 cannot decode, and all but the first row of an opening batch. */
     static Command toRecordedCommand(Command command) {
+        if (command instanceof OpeningBatch batch) {
+            return batch.toOpening(batch.rows().readFirstRow());
+        }
         return command instanceof Cancel cancel ? cancel.downgradeTo(2) : command;
     }
 

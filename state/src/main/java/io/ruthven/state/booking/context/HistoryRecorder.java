@@ -18,6 +18,7 @@ import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.feed.FeedEvent;
+import io.ruthven.protocol.history.BatchScales;
 import io.ruthven.protocol.history.ChangeDates;
 import io.ruthven.protocol.history.EncodedChanges;
 import io.ruthven.protocol.history.FillTrailer;
@@ -174,6 +175,15 @@ public final class HistoryRecorder {
         writeDatesAndScales(changes, 0, dates);
         appendRecord(booking.id().getEpochDay(), keyLength);
         recordContinuations(booking, result, principal, changes, dates, 1);
+    }
+
+    /** Does {@link #recordBooking} for an opening batch, whose rows stand for its changes. */
+    void recordOpeningBatch(OpeningBatchRows rows, Result result, String principal) {
+        int keyLength = writeBookingKey(rows.batch().id());
+        HistoryEntry.writeHead(record, log.getTimestampMicros(), truncatePrincipal(principal), rows.batch(), result);
+        HistoryEntry.writeTail(record, NO_CHANGES, 0, false);
+        BatchScales.write(record, rows.scales());
+        appendRecord(rows.batch().id().getEpochDay(), keyLength);
     }
 
     /** Does {@link #recordBooking} from prepared bytes, for a result without a reason. */

@@ -183,6 +183,9 @@ public final class OverflowGuard {
     public void addFills(FillList fills, FillEffects effects, int start, int end) {
         effects.addDigestTerms(digests, start, end);
         if (shards != null) {
+            for (int index = start; index < end; index++) {
+                shards.getHighestKeys().includeKey(fills.getAccountId(index), fills.getInstrumentId(index));
+            }
             return;
         }
         for (int index = start; index < end; index++) {
@@ -220,6 +223,7 @@ public final class OverflowGuard {
         digests.addAmounts(delta.accountId(), delta.instrumentId(), delta.quantity(), cash.high(), cash.low());
         if (shards != null) {
             markHasRows(instrumentIds.findIndex(delta.instrumentId()), delta.instrumentId());
+            shards.getHighestKeys().includeKey(delta.accountId(), delta.instrumentId());
             if (!tryCharge(delta, shards.getAllowances())) {
                 throw new IllegalStateException(delta + " exceeds the allowance of its slice");
             }
@@ -248,6 +252,11 @@ public final class OverflowGuard {
     void removeRows(int instrumentId, int[] sortedAccountIds, BucketDigests digestChanges) {
         digests.addAll(digestChanges);
         positions.removeRows(instrumentId, sortedAccountIds);
+    }
+
+    /** Returns false if the row certainly does not exist. Reads no row. */
+    public boolean mayHaveRow(int accountId, int instrumentId) {
+        return shards == null || shards.getHighestKeys().mayHaveRow(accountId, instrumentId);
     }
 
     int findFirstTradeDate(int accountId, int instrumentId) {
@@ -280,6 +289,8 @@ public final class OverflowGuard {
                     change.quantity(),
                     change.cashHigh(),
                     change.cashLow());
+        } else {
+            shards.getHighestKeys().includeKey(change.accountId(), change.instrumentId());
         }
     }
 

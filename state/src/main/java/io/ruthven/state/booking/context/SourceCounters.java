@@ -2,6 +2,7 @@ package io.ruthven.state.booking.context;
 
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.OpeningBatch;
 import io.ruthven.protocol.command.Retirement;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.number.Decimals;
@@ -112,7 +113,8 @@ public final class SourceCounters {
             BigDecimal quantity = fill.execution().quantity();
             counter.addQuantity(Decimals.getUnscaledLong(quantity), quantity.scale());
         }
-        counter.addBookings(isCounted ? 1 : 0, position, timestampMicros);
+        int bookingCount = booking instanceof OpeningBatch batch ? batch.rows().getRowCount() : 1;
+        counter.addBookings(isCounted ? bookingCount : 0, position, timestampMicros);
     }
 
     /** Does {@link #countEntry} for the own entry of an amendment or an opening position. */

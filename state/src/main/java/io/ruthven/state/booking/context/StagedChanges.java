@@ -4,6 +4,7 @@ import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.InstrumentUnits;
+import io.ruthven.protocol.command.OpeningRows;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Split;
@@ -14,6 +15,7 @@ import io.ruthven.protocol.number.Int128;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The row changes of a {@link Transaction}, as the history entries that will record them. */
 public final class StagedChanges {
@@ -29,6 +31,7 @@ public final class StagedChanges {
     private final List<Entry> entries = new ArrayList<>();
     private final List<Delta> deltas = new ArrayList<>();
     private final List<BookedAction<Split>> convertingSplits = new ArrayList<>();
+    private @Nullable OpeningBatchRows openingRows;
 
     public StagedChanges(BookingContext context) {
         this.context = context;
@@ -37,6 +40,20 @@ public final class StagedChanges {
     /** Stages a new booking, whose quantities are in the units of {@code unitsEpochDay}. */
     public void addBooking(Booking booking, List<RowChange> changes, int unitsEpochDay) {
         addEntry(booking, changes, unitsEpochDay, false, true);
+    }
+
+    /** Stages the only booking of a command. */
+    public void addOpeningBatch(OpeningBatchRows rows) {
+        openingRows = rows;
+        deltas.addAll(rows.deltas());
+        int unitsEpochDay = rows.batch().id().getEpochDay() - 1;
+        for (OpeningRows.Cursor row = rows.batch().rows().openCursor(); row.advance(); ) {
+            if (!context.getActions()
+                    .getSplitsAfter(row.getInstrumentId(), unitsEpochDay)
+                    .isEmpty()) {
+                applySplits(rows.batch(), RowChange.ofOpeningRow(row), unitsEpochDay);
+            }
+        }
     }
 
     /** Makes the entry of the only staged booking record that it reverses an opening position of {@code epochDay}. */
@@ -94,6 +111,10 @@ public final class StagedChanges {
         for (BookedAction<Split> split : convertingSplits) {
             BookedAction<Split> extended = new BookedAction<>(split.position(), context.getPosition(), split.action());
             context.catalogs().getReference().setActions(context.getActions().withSplit(extended));
+        }
+        if (openingRows != null) {
+            context.recorder().recordOpeningBatch(openingRows, result, principal);
+            context.countEntry(openingRows.batch(), false);
         }
         entries.forEach(entry -> recordEntry(entry, result, principal));
     }
