@@ -15,6 +15,7 @@ import io.ruthven.protocol.command.DefineSource;
 import io.ruthven.protocol.command.DeleteHistory;
 import io.ruthven.protocol.command.DescribeCut;
 import io.ruthven.protocol.command.DismissPending;
+import io.ruthven.protocol.command.DurabilityCommand;
 import io.ruthven.protocol.command.EndOfDay;
 import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.FinishDate;
@@ -154,6 +155,15 @@ final class AdminCommandHandler {
             case START_SHARDING -> shardRules.startSharding((StartSharding) command);
             case REGISTER_SHARD -> shardRules.registerShard((RegisterShard) command);
             case ASSIGN_COPY -> shardRules.assignCopy((AssignCopy) command);
+            case CHECKPOINT_SLICES,
+                    FILE_REPORT,
+                    HELD_REPORT,
+                    REMOVE_COPY,
+                    RETRACT_HELD,
+                    JOIN_COPIES,
+                    PRESSURE_REPORT,
+                    DRAIN_SHARD ->
+                DurabilityRules.applyCommand(catalogs, (DurabilityCommand) command, this::addCheckpoint);
             case SLICE_REPORT -> shardRules.addSliceReport((SliceReport) command);
             case HEADER_REPORT -> shardRules.addHeaderReport((HeaderReport) command);
             case UPDATE_INSTRUMENT, UPDATE_ACCOUNT ->
@@ -178,7 +188,7 @@ final class AdminCommandHandler {
         };
     }
 
-    /** Shard servers keep no checkpoints, so they need the whole history, and render only the cuts at its markers. */
+    /** Shard servers render only the cuts at markers, and no history can be deleted before an end of day. */
     private static boolean needsLocalRows(Command command) {
         return command instanceof PinEndOfDay
                 || command instanceof FreezeDates
@@ -203,6 +213,14 @@ final class AdminCommandHandler {
             case PIN_END_OF_DAY -> endOfDayRules.createPinnedCut((PinEndOfDay) command);
             case FREEZE_DATES -> endOfDayRules.applyFreeze((FreezeDates) command);
             case CLOSE_DATES -> endOfDayRules.applyClosing((CloseDates) command);
+            case CHECKPOINT_SLICES,
+                    FILE_REPORT,
+                    HELD_REPORT,
+                    REMOVE_COPY,
+                    RETRACT_HELD,
+                    JOIN_COPIES,
+                    PRESSURE_REPORT,
+                    DRAIN_SHARD -> {}
             case RELEASE_CUT, SET_RETENTION, DELETE_HISTORY, CHECKPOINT, CHECKSUM_REPORT, DESCRIBE_CUT -> {}
             case DELETE_UNUSED_HISTORY,
                     RESEND,

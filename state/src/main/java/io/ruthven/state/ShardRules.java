@@ -59,7 +59,13 @@ final class ShardRules {
             if (current != null && registration.observedPosition() <= current.observedPosition()) {
                 return Result.ofRejected(Reason.STALE_INCARNATION);
             }
+            if (current != null
+                    && !current.failureDomain().equals(registration.failureDomain())
+                    && !shards.getMap().listSlices(registration.shardId()).isEmpty()) {
+                return Result.ofConflict(getPosition());
+            }
             shards.registerShard(registration);
+            shards.getDurability().clearServer(registration.shardId());
             return Result.ofApplied(getPosition());
         });
     }
@@ -73,6 +79,7 @@ final class ShardRules {
                 return Result.ofDuplicate(getPosition());
             }
             shards.assignCopies(assignment);
+            shards.getDurability().clearSlices(assignment.slices(), getPosition());
             return Result.ofApplied(getPosition());
         });
     }

@@ -310,6 +310,11 @@ public final class StateMachine {
         return catalogs.findShards() != null;
     }
 
+    /** Returns the live catalog, for reads by the owning thread, or null without shard servers. */
+    public @Nullable ShardCatalog findShardCatalog() {
+        return catalogs.findShards();
+    }
+
     public SliceMap getSliceMap() {
         ShardCatalog shards = catalogs.findShards();
         return shards == null ? SliceMap.UNSHARDED : shards.getMap();
@@ -450,6 +455,7 @@ public final class StateMachine {
             // A checkpoint, which the listener takes, includes the result of its own command.
             catalogs.getClients().recordResult(log.getPosition(), command, result);
             if (result.status() == Status.APPLIED) {
+                DurabilityRules.countBulkChanges(catalogs, command);
                 notifyListener(command);
             } else if (command instanceof CreatePastCut) {
                 listener.onPastCutRequested();

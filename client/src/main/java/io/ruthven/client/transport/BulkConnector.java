@@ -24,6 +24,10 @@ public final class BulkConnector {
         this.history = history;
     }
 
+    public Dialer getDialer() {
+        return dialer;
+    }
+
     public HistoryTracker getHistory() {
         return history;
     }

@@ -37,6 +37,7 @@ public sealed interface Command
                 StartSharding,
                 RegisterShard,
                 AssignCopy,
+                DurabilityCommand,
                 SliceReport,
                 HeaderReport,
                 ChecksumReport {

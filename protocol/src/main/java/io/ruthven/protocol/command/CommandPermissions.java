@@ -38,8 +38,7 @@ public final class CommandPermissions {
         if (command instanceof Group group) {
             return group.members().stream().allMatch(this::allowsCommand);
         }
-        if ((command instanceof RegisterShard registration && registration.shardId() != shardId)
-                || (command instanceof SliceReport report && report.shardId() != shardId)) {
+        if (command instanceof ShardOrigin origin && origin.shardId() != shardId) {
             return false;
         }
         if (command instanceof BindIdRecipe binding) {

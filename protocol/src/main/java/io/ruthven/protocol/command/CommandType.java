@@ -56,7 +56,15 @@ public enum CommandType {
     REGISTER_SHARD(71, Category.SHARD, 4),
     ASSIGN_COPY(72, Category.INTERNAL, 4),
     SLICE_REPORT(74, Category.SHARD, 4),
-    HEADER_REPORT(75, Category.INTERNAL, 4);
+    HEADER_REPORT(75, Category.INTERNAL, 4),
+    CHECKPOINT_SLICES(76, Category.ADMINISTRATION, 4),
+    FILE_REPORT(77, Category.SHARD, 4),
+    HELD_REPORT(78, Category.SHARD, 4),
+    REMOVE_COPY(79, Category.INTERNAL, 4),
+    RETRACT_HELD(88, Category.SHARD, 4),
+    JOIN_COPIES(89, Category.SHARD, 4),
+    PRESSURE_REPORT(90, Category.SHARD, 4),
+    DRAIN_SHARD(91, Category.ADMINISTRATION, 4);
 
     /** The unit of authorization. */
     public enum Category {
@@ -113,7 +121,11 @@ public enum CommandType {
 
     /** Returns whether a command of this type may take a checkpoint, and so must be the last of its log entry. */
     public boolean takesCheckpoint() {
-        return this == CHECKPOINT || this == PIN_END_OF_DAY || this == DELETE_HISTORY || this == DELETE_UNUSED_HISTORY;
+        return this == CHECKPOINT
+                || this == CHECKPOINT_SLICES
+                || this == PIN_END_OF_DAY
+                || this == DELETE_HISTORY
+                || this == DELETE_UNUSED_HISTORY;
     }
 
     /** Returns whether this is a booking or reference data, which a cluster near its disk or memory limit refuses. */
@@ -128,6 +140,14 @@ public enum CommandType {
                 false;
             case PUT_INSTRUMENT, PUT_ACCOUNT, MARKS_CHUNK, COMMIT_MARKS, COMMIT_DATED_MARKS -> true;
             case RESTORE_MARKS, DELETE_HISTORY, CREATE_PAST_CUT, DESCRIBE_CUT, ADVANCE_LOG_TIME -> false;
+            case CHECKPOINT_SLICES,
+                    FILE_REPORT,
+                    HELD_REPORT,
+                    REMOVE_COPY,
+                    RETRACT_HELD,
+                    JOIN_COPIES,
+                    PRESSURE_REPORT,
+                    DRAIN_SHARD -> false;
             case GENESIS, RESET_LOG_TIME, CHECKPOINT, CHECKSUM_REPORT, RESEND -> false;
             case START_SHARDING, REGISTER_SHARD, ASSIGN_COPY, SLICE_REPORT, HEADER_REPORT -> false;
         };
@@ -190,6 +210,15 @@ public enum CommandType {
             case ASSIGN_COPY -> AssignCopy.decodeBody(reader);
             case SLICE_REPORT -> SliceReport.decodeBody(reader);
             case HEADER_REPORT -> HeaderReport.decodeBody(reader);
+            case CHECKPOINT_SLICES -> new CheckpointSlices(reader.readBoolean());
+            case FILE_REPORT -> FileReport.decodeBody(reader);
+            case HELD_REPORT -> HeldReport.decodeBody(reader);
+            case REMOVE_COPY ->
+                new RemoveCopy(reader.readUnsignedByte(), reader.readList(ByteReader::readUnsignedByte));
+            case RETRACT_HELD -> RetractHeld.decodeBody(reader);
+            case JOIN_COPIES -> new JoinCopies(reader.readUnsignedByte(), reader.readUuid());
+            case PRESSURE_REPORT -> PressureReport.decodeBody(reader);
+            case DRAIN_SHARD -> new DrainShard(reader.readUnsignedByte(), reader.readBoolean());
             case RESEND -> Resend.decodeBody(reader);
             case CHECKSUM_REPORT -> ChecksumReport.decodeBody(reader);
         });

@@ -11,7 +11,7 @@ import java.util.UUID;
  *     that the delayed command of a dead process cannot replace its successor's
  */
 public record RegisterShard(int shardId, String failureDomain, UUID incarnation, long observedPosition)
-        implements Command {
+        implements Command, ShardOrigin {
 
     public RegisterShard {
         Fields.checkShardId(shardId);

@@ -7,7 +7,8 @@ import java.util.List;
 import java.util.UUID;
 
 /** Some of one shard server's pieces of the cut at {@code position}. Two equal reports with the voters' digest confirm a slice. */
-public record SliceReport(long position, int shardId, UUID incarnation, List<SlicePiece> pieces) implements Command {
+public record SliceReport(long position, int shardId, UUID incarnation, List<SlicePiece> pieces)
+        implements Command, ShardOrigin {
     /** Keeps a report within one history record. */
     public static final int MAX_PIECE_COUNT = 48;
 

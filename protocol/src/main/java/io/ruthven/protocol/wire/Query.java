@@ -222,6 +222,21 @@ public sealed interface Query {
         }
     }
 
+    /** The encoded {@link io.ruthven.protocol.slice.SliceStatus} for one shard server, or for none if {@code shardId} is 0. */
+    record SliceStatus(int shardId, long probedPosition) implements Query {
+        private static final int TYPE = 17;
+
+        @Override
+        public boolean isSupportedBy(int protocolVersion) {
+            return protocolVersion > 2;
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeByte(TYPE).writeByte(shardId).writeVarLong(probedPosition);
+        }
+    }
+
     /** The encoded {@link io.ruthven.protocol.slice.SliceMap}: which shard servers hold each slice. */
     record SliceMap() implements Query {
         private static final int TYPE = 16;
@@ -265,6 +280,7 @@ public sealed interface Query {
                         HistoryFilter.decode(reader));
             case Recipe.TYPE -> new Recipe(reader.readUnsignedShort(), reader.readUnsignedShort());
             case Empty.TYPE -> new Empty();
+            case SliceStatus.TYPE -> new SliceStatus(reader.readUnsignedByte(), reader.readVarLong());
             case SliceMap.TYPE -> new SliceMap();
             case Table.TYPE -> reader.readEnum(Table.values());
             case Fill.TYPE -> new Fill(reader.readBytes());

@@ -65,15 +65,19 @@ final class PositionTable {
 
     /** Returns the number of rows that it removed. */
     int removeAllRows() {
+        retirePages();
+        getInstrumentIndex().clear();
+        int removedCount = rowCount;
+        createFirstPage();
+        return removedCount;
+    }
+
+    void retirePages() {
         for (PageDirectory directory : Arrays.copyOf(directories, directoryCount)) {
             for (int index = 0; index < directory.pageCount; index++) {
                 pool.retirePage(directory.pageIds[index], directory.allocationEpochs[index]);
             }
         }
-        getInstrumentIndex().clear();
-        int removedCount = rowCount;
-        createFirstPage();
-        return removedCount;
     }
 
     private void createFirstPage() {

@@ -23,7 +23,20 @@ public final class RowTable {
         if (scales >>> Page.SCALES_BITS != 0) {
             throw new IllegalArgumentException("scales " + scales + " exceed " + Page.SCALES_BITS + " bits");
         }
-        long dates = RowDates.withScales(RowDates.pack(tradeDate, tradeDate), scales);
+        bufferDelta(key, RowDates.withScales(RowDates.pack(tradeDate, tradeDate), scales), quantity, cashHigh, cashLow);
+    }
+
+    /** Adds a row of a slice file, as a {@link CheckpointRows.RowSink}. */
+    public void restoreRow(RowBatch rows, int row, long dates) {
+        bufferDelta(rows.getKey(row), dates, rows.getQuantity(row), rows.getCashHigh(row), rows.getCashLow(row));
+    }
+
+    /** Returns the pages to the pool, once no snapshot has them. The table must not be used afterwards. */
+    public void releasePages() {
+        table.retirePages();
+    }
+
+    private void bufferDelta(long key, long dates, long quantity, long cashHigh, long cashLow) {
         Shard.writeDelta(deltas, deltaCount * PositionTable.DELTA_LENGTH, key, dates, quantity, cashHigh, cashLow);
         if (++deltaCount == GroupLookup.MAX_KEY_COUNT) {
             applyDeltas();

@@ -53,7 +53,7 @@ public final class EntryPart {
     }
 
     /** Passes each entry to {@code consumer}, in one reused reader. */
-    void forEachEntry(Consumer<ByteReader> consumer) {
+    public void forEachEntry(Consumer<ByteReader> consumer) {
         ByteReader reader = new ByteReader(bytes);
         int offset = PieceSection.PREFIX_BYTES;
         for (char length : entryLengths) {

@@ -40,6 +40,10 @@ final class AccountTable {
         attributes.encode(startChange(accountId).writeBoolean(false));
     }
 
+    void restoreSection(IdSection restored) {
+        section = restored;
+    }
+
     long getByteCount() {
         return section.getByteCount() + changes.getLength();
     }

@@ -25,7 +25,7 @@ public final class Slice implements ChangeSink {
     private final RowTable rows;
     private final AccountTable accounts = new AccountTable();
 
-    /** Only one thread may access the slices that share {@code pool}. A discarded slice does not return its pages. */
+    /** Only one thread may access the slices that share {@code pool}. */
     public Slice(PagePool pool) {
         rows = new RowTable(pool);
     }
@@ -87,6 +87,20 @@ public final class Slice implements ChangeSink {
     /** Returns the approximate memory of the current rows and accounts, without what only snapshots hold. */
     public long getByteCount() {
         return rows.getPageBytes() + accounts.getByteCount();
+    }
+
+    /** Returns the pages to the pool, once no snapshot has them. The slice must not be used afterwards. */
+    public void releasePages() {
+        rows.releasePages();
+    }
+
+    RowTable getRowTable() {
+        return rows;
+    }
+
+    /** Requires a slice without accounts. */
+    void restoreAccounts(IdSection section) {
+        accounts.restoreSection(section);
     }
 
     /** Copies 16 bytes per page of rows. The receiver must render or close the snapshot. */

@@ -32,6 +32,7 @@ import io.ruthven.server.sequencer.admission.Admission;
 import io.ruthven.server.sequencer.admission.InternalCommandProposer;
 import io.ruthven.server.sequencer.admission.MarksRestorer;
 import io.ruthven.server.sequencer.admission.Proposals;
+import io.ruthven.server.sequencer.admission.ShardPressure;
 import io.ruthven.server.sequencer.admission.ShardedCutLimit;
 import io.ruthven.server.sequencer.admission.SubmissionCodec;
 import io.ruthven.server.sequencer.admission.SubmittedBatch;
@@ -400,6 +401,9 @@ public final class Sequencer {
                     ErrorCode.OVERLOADED, maxPastCutCount + " cuts are unconfirmed, which is the limit for a past cut");
         }
         Failure refusal = batch.addsData() ? role.findRefusal() : null;
+        if (refusal == null && batch.addsData() && applier.isLoaded()) {
+            refusal = ShardPressure.findRefusal(applier.getState().findShardCatalog());
+        }
         return refusal != null ? refusal : marksRestorer.findRefusal(batch.commands);
     }
 

@@ -31,7 +31,7 @@ public final class CatalogReads {
         return switch (command.getType()) {
             case CREATE_CUT, CREATE_PAST_CUT, PIN_END_OF_DAY, RELEASE_CUT, SET_RETENTION, DELETE_HISTORY -> true;
             case DELETE_UNUSED_HISTORY, MARKS_CHUNK, COMMIT_MARKS, COMMIT_DATED_MARKS -> true;
-            case CHECKPOINT -> live.getCuts().getRetentionSeconds() > 0;
+            case CHECKPOINT, CHECKPOINT_SLICES -> live.getCuts().getRetentionSeconds() > 0;
             case CHECKSUM_REPORT -> !live.getCuts().isInMemory(((ChecksumReport) command).position());
             case SLICE_REPORT -> !live.getCuts().isInMemory(((SliceReport) command).position());
             case HEADER_REPORT -> !live.getCuts().isInMemory(((HeaderReport) command).position());

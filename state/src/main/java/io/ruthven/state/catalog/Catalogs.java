@@ -189,7 +189,9 @@ public final class Catalogs {
 
     /** Releases the unpinned cuts before the base checkpoint of {@code position}. The next checkpoint frees their files. */
     public void deleteHistory(long position) {
-        cuts.releaseCutsBefore(checkpoints.deleteHistory(position));
+        // Slice files replace the history only up to a retained slice checkpoint that is stable.
+        long endPosition = shards == null ? position : shards.getDurability().advanceHistoryStart(position);
+        cuts.releaseCutsBefore(checkpoints.deleteHistory(endPosition));
     }
 
     /** Adds a checkpoint at the current position, applies the retention period, and bounds the records in memory. */
@@ -219,6 +221,7 @@ public final class Catalogs {
         return log.getVersion() > 1
                 && (hasReleasedFile
                         || (cuts.getRetentionSeconds() > 0
+                                && shards == null
                                 && checkpoints.hasExpiredCheckpoint(closedDates.archivedPosition(), this::isExpired))
                         || getRecentCount() - recentCountAtCheckpoint >= 2 * MAX_EVICTION_COUNT);
     }

@@ -5,6 +5,7 @@ import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.AssignCopy;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.RegisterShard;
+import io.ruthven.protocol.command.RemoveCopy;
 import io.ruthven.protocol.slice.SliceMap;
 import io.ruthven.rows.collection.PersistentMap;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The shard servers, their copies and their reports, and what the voters of a sharded cluster know of the rows. */
 public final class ShardCatalog {
     private SliceMap map;
+    private SliceDurability durability;
     private final SliceAllowances allowances;
     private final HighestKeys highestKeys = new HighestKeys();
     private PersistentMap<Integer, RegisterShard> registrations = new PersistentMap<>();
@@ -30,6 +32,7 @@ public final class ShardCatalog {
 
     private ShardCatalog(SliceMap map, SliceAllowances allowances) {
         this.map = map;
+        durability = new SliceDurability(map.getSliceCount());
         this.allowances = allowances;
     }
 
@@ -50,6 +53,28 @@ public final class ShardCatalog {
             shardIdsBySlice.set(slice, List.copyOf(shardIds));
         }
         map = new SliceMap(shardIdsBySlice);
+    }
+
+    /** Returns whether the other copies of {@code slice} have a quorum at the stable position. */
+    public boolean canRemoveCopy(int shardId, int slice) {
+        return durability.hasQuorum(this, slice, listOtherCopies(shardId, slice), durability.getStablePosition());
+    }
+
+    public void removeCopies(RemoveCopy removal) {
+        List<List<Integer>> shardIdsBySlice = new ArrayList<>(map.shardIdsBySlice());
+        for (int slice : removal.slices()) {
+            shardIdsBySlice.set(slice, listOtherCopies(removal.shardId(), slice));
+            durability.clearCopy(slice, removal.shardId());
+        }
+        map = new SliceMap(shardIdsBySlice);
+    }
+
+    private List<Integer> listOtherCopies(int shardId, int slice) {
+        return map.getShardIds(slice).stream().filter(other -> other != shardId).toList();
+    }
+
+    public SliceDurability getDurability() {
+        return durability;
     }
 
     /** Returns the registration of the server's current incarnation, or null if it has never started. */
@@ -102,6 +127,7 @@ public final class ShardCatalog {
     ShardCatalog copy() {
         ShardCatalog copy = new ShardCatalog(map, allowances.copy());
         copy.highestKeys.copyFrom(highestKeys);
+        copy.durability = durability.copy();
         copy.registrations = registrations;
         copy.unconfirmedCuts = unconfirmedCuts;
         copy.instrumentsWithRows = instrumentsWithRows;
@@ -110,6 +136,7 @@ public final class ShardCatalog {
 
     void encode(ByteWriter writer) {
         map.encode(writer);
+        durability.encode(writer);
         allowances.encode(writer);
         highestKeys.encode(writer);
         writer.writeList(registrations.values(), RegisterShard::encodeBody);
@@ -120,6 +147,7 @@ public final class ShardCatalog {
     static ShardCatalog decode(ByteReader reader) {
         SliceMap map = SliceMap.decode(reader);
         ShardCatalog catalog = new ShardCatalog(map, new SliceAllowances(map.getSliceCount()));
+        catalog.durability = SliceDurability.decode(reader, map.getSliceCount());
         catalog.allowances.decode(reader);
         catalog.highestKeys.decode(reader);
         reader.readList(input -> (RegisterShard) CommandType.REGISTER_SHARD.decodeBody(input))

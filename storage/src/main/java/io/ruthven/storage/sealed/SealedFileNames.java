@@ -16,6 +16,9 @@ public final class SealedFileNames {
     /** Names the cluster and the server in the data directory of a shard server. */
     public static final String SHARD_IDENTITY = "shard/identity";
 
+    /** Holds the slice checkpoints of a shard server. */
+    public static final String SLICES = "slices";
+
     /** Holds files that are still being written. Its contents are deleted at start-up. */
     public static final String SCRATCH = DataDirectory.SCRATCH;
 

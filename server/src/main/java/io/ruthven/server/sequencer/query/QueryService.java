@@ -32,6 +32,8 @@ import io.ruthven.state.catalog.ActionCatalog;
 import io.ruthven.state.catalog.CutCatalog;
 import io.ruthven.state.catalog.CutListing;
 import io.ruthven.state.catalog.ReferenceCatalog;
+import io.ruthven.state.catalog.ShardCatalog;
+import io.ruthven.state.catalog.SliceStatuses;
 import java.time.LocalDate;
 import java.util.Collection;
 import java.util.List;
@@ -135,6 +137,21 @@ public final class QueryService {
         } else if (query instanceof Query.SliceMap && applier.getState().getClusterId() == null) {
             // The entry of the first Genesis decides whether the cluster is sharded.
             responder.fail(ErrorCode.UNAVAILABLE, "the new cluster has not logged its slice map yet");
+        } else if (query instanceof Query.SliceStatus request) {
+            StateMachine state = applier.getState();
+            ShardCatalog shards = state.findShardCatalog();
+            if (shards == null) {
+                responder.fail(ErrorCode.FAILED_PRECONDITION, "the cluster has no shard servers");
+            } else {
+                createValueSender(
+                                SliceStatuses.createStatus(
+                                        shards,
+                                        state.getLog(),
+                                        state.getCuts(),
+                                        request.shardId(),
+                                        request.probedPosition())::encode)
+                        .accept(channel);
+            }
         } else if (query instanceof Query.SliceMap) {
             createValueSender(applier.getState().getSliceMap()::encode).accept(channel);
         } else if (query instanceof Query.Positions positions) {
