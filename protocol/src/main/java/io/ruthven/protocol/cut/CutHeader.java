@@ -63,7 +63,7 @@ public record CutHeader(
         return CutPart.of(writeFields(writer).toByteArray());
     }
 
-    private ByteWriter writeFields(ByteWriter writer) {
+    ByteWriter writeFields(ByteWriter writer) {
         writer.writeUuid(clusterId).writeLong(position).writeLong(timestampMicros);
         return writer.writeLong(previousEndOfDayPosition).writeString(marksVersion);
     }

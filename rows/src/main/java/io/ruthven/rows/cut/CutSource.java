@@ -1,5 +1,6 @@
 package io.ruthven.rows.cut;
 
+import io.ruthven.protocol.slice.Slices;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.Instrument;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param accounts likewise
  * @param splits lists the splits of format 2, on any thread
  * @param isSharded whether shard servers render the accounts and the rows
+ * @param bucketDigests the row digests that the rules have computed
  */
 public record CutSource(
         CutInfo info,
@@ -36,10 +38,11 @@ public record CutSource(
         @Nullable MarksVersion marks,
         CompletionStage<PositionSnapshot> positions,
         Supplier<List<SplitEntry>> splits,
-        boolean isSharded) {
+        boolean isSharded,
+ long[] bucketDigests) {
     private static final MarksVersion NO_MARKS = MarksVersion.ofChunks("", List.of(), List.of());
 
-    /** Creates the source of an unsharded cut without splits. */
+    /** Creates the source of an unsharded cut without splits and digests. */
     public CutSource(
             CutInfo info,
             long previousEndOfDayPosition,
@@ -48,7 +51,7 @@ public record CutSource(
             Collection<Account> accounts,
             @Nullable MarksVersion marks,
             CompletionStage<PositionSnapshot> positions) {
-        this(info, previousEndOfDayPosition, sources, instruments, accounts, marks, positions, List::of, false);
+        this(info, previousEndOfDayPosition, sources, instruments, accounts, marks, positions, List::of, false, new long[Slices.BUCKET_COUNT]);
     }
 
     MarksVersion getMarksOrEmpty() {

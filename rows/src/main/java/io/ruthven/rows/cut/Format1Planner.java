@@ -64,6 +64,7 @@ final class Format1Planner {
                 header,
                 List.of(piece),
                 manifest.thenApply(RenderResult.WholeCut::ofManifest),
-                () -> manifest.thenCombine(piece.getContents(), (done, all) -> new Cut(done, all.parts(), null)));
+                () -> manifest.thenCombine(piece.getContents(), (done, all) -> new Cut(done, all.parts(), null)),
+ null);
     }
 }

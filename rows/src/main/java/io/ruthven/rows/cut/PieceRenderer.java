@@ -39,9 +39,16 @@ public final class PieceRenderer {
      * {@code snapshot} is closed after the last part, whatever the readers do.
      */
     public RenderedPiece renderSlice(SliceSnapshot snapshot) {
+        RenderedPiece piece = renderOpenSlice(snapshot);
+        piece.getContents().thenRun(snapshot::close);
+        return piece;
+    }
+
+    /** Does the same, but leaves {@code snapshot} open. The caller may close it after the last part. */
+    public RenderedPiece renderOpenSlice(SliceSnapshot snapshot) {
         RenderJob job = new RenderJob();
         RenderedPiece piece =
-                planRows(job, job.addParts(snapshot.accounts()), snapshot.rows(), () -> requestedJobs.add(job));
+                planOpenRows(job, job.addParts(snapshot.accounts()), snapshot.rows(), () -> requestedJobs.add(job));
         startWorkers(job, parallelism);
         return piece;
     }
@@ -49,14 +56,19 @@ public final class PieceRenderer {
     /** Adds the tasks for {@code rows} to {@code job}, and returns the piece in which they follow {@code leadingParts}. */
     RenderedPiece planRows(
             RenderJob job, List<CompletableFuture<CutPart>> leadingParts, PositionSnapshot rows, Runnable expediter) {
+        RenderedPiece piece = planOpenRows(job, leadingParts, rows, expediter);
+        piece.getContents().thenRun(rows::close);
+        return piece;
+    }
+
+    private RenderedPiece planOpenRows(
+            RenderJob job, List<CompletableFuture<CutPart>> leadingParts, PositionSnapshot rows, Runnable expediter) {
         List<CompletableFuture<CutPart>> parts = new ArrayList<>(leadingParts);
         parts.addAll(job.addSection(CutSection.ROWS, Math.toIntExact(rows.getRowCount()), (firstRow, count, writer) -> {
             rows.encodeRows(firstRow, count, writer);
             return pool.copyPart(writer.getArray(), 0, writer.getLength());
         }));
-        RenderedPiece piece = new RenderedPiece(parts, leadingParts.size(), pool, expediter);
-        piece.getContents().thenRun(rows::close);
-        return piece;
+        return new RenderedPiece(parts, leadingParts.size(), pool, expediter);
     }
 
     /** Returns a piece without rows. */

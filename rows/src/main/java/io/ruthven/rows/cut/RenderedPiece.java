@@ -24,6 +24,7 @@ public final class RenderedPiece {
     private final PartPool pool;
     private final CompletionStage<CutPiece> contents;
     private final Runnable expediter;
+    private final CompletionStage<PieceHash> hash;
     private final AtomicBoolean expedited = new AtomicBoolean();
     private final AtomicInteger referenceCount = new AtomicInteger(1);
 
@@ -33,6 +34,7 @@ public final class RenderedPiece {
         this.pool = pool;
         this.expediter = expediter;
         contents = RenderJob.joinAll(parts).thenApply(CutPiece::new);
+        hash = contents.thenApply(CutPiece::computeHash);
     }
 
     /** Gives this render priority, because a client waits for a part. */
@@ -62,9 +64,9 @@ public final class RenderedPiece {
         return contents;
     }
 
-    /** Completes after the last part. Each call hashes the manifest. */
+    /** Completes after the last part. */
     public CompletionStage<PieceHash> getHash() {
-        return contents.thenApply(CutPiece::computeHash);
+        return hash;
     }
 
     /** Returns the length of the row parts that are rendered so far. The other parts are shared among cuts. */

@@ -20,8 +20,8 @@ public interface CutHost {
 
     boolean isSharded();
 
-    /** Completes once this replica has applied {@code watermark}, and fails with a conflict if its log has another term. */
-    CompletionStage<Void> awaitWatermark(Watermark watermark);
+    /** Yields the term of {@code watermark} once this replica has applied it, and fails with a conflict if it names another. */
+    CompletionStage<Long> awaitWatermark(Watermark watermark);
 
     /**
      * Looks up the cut at {@code position} once this replica has applied that position. Fails within a bounded time

@@ -1,5 +1,6 @@
 package io.ruthven.server.cut;
 
+import io.ruthven.protocol.cut.CutSummary;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.cut.CutHeader;
@@ -52,12 +53,27 @@ final class CutRequests {
             sendDescription(root.position(), CutRoot.FORMAT_VERSION, responder);
         } else if (request instanceof Request.GetPieceLayout layout) {
             pieces.getLayout(layout, responder);
+        } else if (request instanceof Request.GetChangedLayout layout) {
+            pieces.getChangedLayout(layout, responder);
+        } else if (request instanceof Request.GetCutSummary summary) {
+            sendSummary(summary, responder);
         } else if (request instanceof Request.GetPiecePart part) {
             pieces.getPart(part, responder);
         } else {
             return false;
         }
         return true;
+    }
+
+    private void sendSummary(Request.GetCutSummary request, Responder responder) {
+        CompletionStage<Long> term = CompletableFuture.completedFuture(new Watermark(request.position(), 0))
+                .thenComposeAsync(host::awaitWatermark, sequencer);
+        CompletionStage<CutSummary> summary = this.<RenderedCut>requestStage(request.position(), cached -> cached.rendered)
+                .thenCompose(cut -> {
+                    checkFormat(request.position(), cut.getFormatVersion(), CutRoot.FORMAT_VERSION);
+                    return term.thenCompose(found -> cut.summarizeSlices(found, request.sliceCount(), request.slices()));
+                });
+        PieceService.awaitStage(summary, responder, found -> PieceService.sendEncoded(found::encode, responder));
     }
 
     /** Sends the manifest or the root once the cut is confirmed. Fails for a released cut, even if it is still cached. */

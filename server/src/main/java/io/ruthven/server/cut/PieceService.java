@@ -1,5 +1,6 @@
 package io.ruthven.server.cut;
 
+import io.ruthven.protocol.wire.Request.GetChangedLayout;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request.GetPieceLayout;
@@ -26,6 +27,20 @@ public final class PieceService {
                 findPiece(request.cut(), request.pieceIndex()),
                 responder,
                 piece -> sendEncoded(piece.getLayout()::encode, responder));
+    }
+
+    /** Answers once the piece is rendered, so a layout has the hash of every part. */
+    public void getChangedLayout(GetChangedLayout request, Responder responder) {
+        awaitStage(findPiece(request.cut(), request.pieceIndex()), responder, piece -> {
+            piece.expediteRender();
+            awaitStage(piece.getHash(), responder, hash -> {
+                if (hash.equals(request.knownHash())) {
+                    responder.respond(new Response.Done());
+                } else {
+                    sendEncoded(piece.getLayout()::encode, responder);
+                }
+            });
+        });
     }
 
     /** Answers as soon as the part is rendered. The piece is retained only while the part is copied. */
