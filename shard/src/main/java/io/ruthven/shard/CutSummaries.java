@@ -11,7 +11,7 @@ import io.ruthven.protocol.wire.Request.GetCutSummary;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.rows.slice.Slice;
-import io.ruthven.server.session.Responder;
+import io.ruthven.protocol.wire.Responder;
 import io.ruthven.shard.extension.EventTask;
 import io.ruthven.shard.extension.ShardContext;
 import io.ruthven.shard.extension.ShardExtension;

@@ -42,14 +42,6 @@ import org.jspecify.annotations.Nullable;
  * reused. An instance closes with its {@link RuthvenClient}, whose download threads it shares.
  */
 public final class CutClient implements AutoCloseable {
-    private static final long TICK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
-
-    /** Every replica renders a new cut anyway, so asking another one is cheap. */
-    private static final long NEW_CUT_ROUND_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(60);
-
-    /** Each replica that is asked for an old cut spends seconds on rebuilding it. */
-    private static final long OLD_CUT_ROUND_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
-
     private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
     private static final int DEFAULT_STREAM_COUNT = Math.max(1, Math.min(3, PROCESSOR_COUNT / 2));
 
@@ -159,13 +151,13 @@ public final class CutClient implements AutoCloseable {
         // A cut that is shared with a concurrent request is a duplicate, but newer than all that this client has seen.
         long seenPosition = client.getHighestPosition();
         long maxOldPosition = seenPosition > 0 ? seenPosition : Long.MAX_VALUE;
-        return resolveSliceMap(slices)
+        return pieces.resolveSliceMap(slices)
                 .thenCompose(map -> submitCommand(command.requestId(), command).thenCompose(result -> {
                     // A worker may have seen later positions by the time that it joins the cut of another.
                     boolean isNew =
                             result.status() == Status.APPLIED || result.position() > maxOldPosition || slices != null;
                     return command.formatVersion() == CutRoot.FORMAT_VERSION
-                            ? downloadPieceCut(result.position(), isNew, map, slices)
+                            ? pieces.downloadCut(result.position(), isNew, map, slices, progressListener)
                             : downloadManifestCut(result.position(), isNew, KnownParts.NONE);
                 }));
     }
@@ -201,43 +193,6 @@ public final class CutClient implements AutoCloseable {
 
     private boolean hasShards() {
         return !client.getConfig().getShards().isEmpty();
-    }
-
-    /** Yields the slice map, once {@code slices} are known to exist in it. */
-    private CompletableFuture<SliceMap> resolveSliceMap(@Nullable SliceRange slices) {
-        SliceMap known = hasShards() ? sliceMap : SliceMap.UNSHARDED;
-        CompletableFuture<SliceMap> lookup = known != null
-                ? CompletableFuture.completedFuture(known)
-                : client.getSliceMap().thenApply(Versioned::value);
-        return lookup.thenApply(map -> {
-            if (slices != null && slices.last() >= map.getSliceCount()) {
-                throw new RequestFailedException(
-                        ErrorCode.NOT_FOUND,
-                        "slices " + slices + " do not exist; the cluster has slices "
-                                + SliceRange.ofAll(map.getSliceCount()));
-            }
-            if (map.shardIdsBySlice().stream().allMatch(shardIds -> shardIds.size() >= Slices.COPY_COUNT)) {
-                sliceMap = map;
-            }
-            return map;
-        });
-    }
-
-    /** Tries the default format first. A replica refuses the format that the position does not have. */
-    private CompletableFuture<Cut> downloadAnyFormat(long position, @Nullable SliceRange slices) {
-        return resolveSliceMap(slices).thenCompose(map -> {
-            Supplier<CompletableFuture<Cut>> format1 = () -> downloadManifestCut(position, false, KnownParts.NONE);
-            Supplier<CompletableFuture<Cut>> format2 = () -> downloadPieceCut(position, false, map, slices);
-            if (map.getSliceCount() > 1 && slices != null) {
-                return format2.get();
-            }
-            return (hasShards() ? format2 : format1)
-                    .get()
-                    .exceptionallyCompose(failure ->
-                            RequestFailedException.fromCause(failure).getCode() == ErrorCode.FAILED_PRECONDITION
-                                    ? (hasShards() ? format1 : format2).get()
-                                    : CompletableFuture.failedFuture(failure));
-        });
     }
 
     private CompletableFuture<Cut> downloadManifestCut(long position, boolean isNew, KnownParts knownParts) {
@@ -281,70 +236,6 @@ public final class CutClient implements AutoCloseable {
                 sliceMap = null;
             }
         });
-    }
-
-    private List<Integer> selectKnownCopies(long position, int slice, List<List<Integer>> rankedIds) {
-        List<Integer> shardIds = new ArrayList<>(rankedIds.get(slice));
-        shardIds.retainAll(
-                streams.getServers().stream().map(CutDownload.Replica::id).toList());
-        if (shardIds.isEmpty()) {
-            throw new CutFailedException(
-                    position,
-                    ErrorCode.UNAVAILABLE,
-                    "slice " + slice + " is on the shard servers " + rankedIds.get(slice)
-                            + ", of which this client's configuration lists none");
-        }
-        return shardIds;
-    }
-
-    private void addDownload(Download download) {
-        downloads.add(download);
-        if (isClosed) {
-            failDownloads();
-        }
-    }
-
-    /** Servers render cuts in order, so the next download waits for the earlier ones without being stalled. */
-    private long computeRoundTimeoutNs(boolean isNew) {
-        return (isNew ? NEW_CUT_ROUND_TIMEOUT_NS : OLD_CUT_ROUND_TIMEOUT_NS) * (downloads.size() + 1);
-    }
-
-    private long getTimeoutNs() {
-        return client.getSettings().timeout().toNanos();
-    }
-
-    private int countFastFollowers() {
-        return (int) Math.max(
-                1,
-                streams.getReplicas().stream()
-                                .filter(replica -> !client.isSlow(replica.id()))
-                                .count()
-                        - 1);
-    }
-
-    /** The leader, whose link carries the fills, precedes only slow replicas. All clients ask the same follower for one old cut. */
-    private List<CutDownload.Replica> orderReplicas(long position) {
-        int leaderId = client.getLeaderId();
-        List<CutDownload.Replica> ordered = new ArrayList<>(streams.getReplicas());
-        Collections.rotate(ordered, (int) position);
-        ordered.sort(Comparator.comparing((CutDownload.Replica replica) -> client.isSlow(replica.id()))
-                .thenComparing(replica -> replica.id() == leaderId));
-        return ordered;
-    }
-
-    private void checkTimeouts(Download download) {
-        if (download.getResult().isDone()) {
-            downloads.remove(download);
-        } else {
-            download.onTick(clock.getMonotonicNs());
-            client.getLoop().schedule(TICK_INTERVAL_NS, () -> checkTimeouts(download));
-        }
-    }
-
-    private void failDownloads() {
-        for (Download download : downloads) {
-            download.fail(ErrorCode.UNAVAILABLE, "the client is closed");
-        }
     }
 
     private RequestFailedException createRefusal(String requestId, Result result) {

@@ -4,9 +4,9 @@ import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.wire.ErrorCode;
 import java.util.concurrent.CompletableFuture;
 
-/** The download of one cut, in either format. Thread-safe. */
+/** The download of a cut in either format, or of some of it. Thread-safe. */
 interface Download {
-    CompletableFuture<Cut> getResult();
+    CompletableFuture<?> getResult();
 
     /** Checks the timeouts; called periodically until the result is done. */
     void onTick(long nowNs);

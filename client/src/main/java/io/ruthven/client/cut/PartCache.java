@@ -1,5 +1,6 @@
 package io.ruthven.client.cut;
 
+import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.Bytes;
 import io.ruthven.protocol.cut.CutPart;
 import io.ruthven.protocol.cut.CutPiece;
@@ -17,8 +18,11 @@ import org.jspecify.annotations.Nullable;
  * is kept by hash until the same piece is next downloaded. Thread-safe.
  */
 final class PartCache {
+    record HashedPiece(CutPiece piece, PieceHash hash) {}
+
     private final PartPool pool;
     private final Map<Integer, Map<PieceHash, CutPart>> partsByPiece = new ConcurrentHashMap<>();
+    private volatile @Nullable HashedPiece reference;
 
     PartCache(PartPool pool) {
         this.pool = pool;
@@ -40,7 +44,16 @@ final class PartCache {
         return partsByPiece.getOrDefault(pieceIndex, Map.of()).get(hash);
     }
 
-    void putPiece(int pieceIndex, CutPiece piece) {
+    /** Returns the reference piece of the last download, if any. */
+    @Nullable
+    HashedPiece findReference() {
+        return reference;
+    }
+
+    void putPiece(int pieceIndex, CutPiece piece, PieceHash hash) {
+        if (pieceIndex == CutRoot.REFERENCE_PIECE) {
+            reference = new HashedPiece(piece, hash);
+        }
         Map<PieceHash, CutPart> parts = new HashMap<>();
         for (CutPart part : piece.parts()) {
             if (!hasRows(part.bytes(), part.offset(), part.length())) {

@@ -1,5 +1,6 @@
 package io.ruthven.client.cut;
 
+import io.ruthven.protocol.slice.PieceHash;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.cut.Cut;
@@ -45,6 +46,7 @@ final class PieceDownload implements Download {
     /**
      * What to download, and from where.
      *
+     * @param knownHash the confirmed hash of the only piece, or null to verify the pieces against the root
      * @param pieceSources creates the sources of a piece, given its index
      * @param roundTimeoutNs the first wait without progress after which more servers are asked
      * @param timeoutNs the longest wait without progress
@@ -52,7 +54,8 @@ final class PieceDownload implements Download {
     record Plan(
             long position,
             int sliceCount,
-            SliceRange slices,
+            List<Integer> pieceIndexes,
+            @Nullable PieceHash knownHash,
             SourceSet rootSources,
             IntFunction<SourceSet> pieceSources,
             long roundTimeoutNs,
@@ -66,8 +69,12 @@ final class PieceDownload implements Download {
     private final Map<Integer, ServerLink> links = new LinkedHashMap<>();
     private final Map<Integer, PieceTransfer> transfers = new TreeMap<>();
     private final LinkMonitor linkMonitor;
-    private final CompletableFuture<Cut> result = new CompletableFuture<>();
+    private final CompletableFuture<VerifiedPieces> result = new CompletableFuture<>();
     private @Nullable CutRoot root;
+
+    /** Returns the confirmed hash of a piece, given its index. Null until those are known. */
+    private @Nullable IntFunction<PieceHash> hashes;
+
     private int verifiedCount;
     private long rootNs;
     private long lastProgressNs;
@@ -89,13 +96,13 @@ final class PieceDownload implements Download {
         servers.forEach(server -> links.put(server.id(), new ServerLink(server.id(), server.streams())));
         linkMonitor = new LinkMonitor(
                 servers.stream().flatMap(server -> server.streams().stream()).toList());
-        for (int pieceIndex : CutRoot.listPieceIndexes(plan.slices)) {
+        for (int pieceIndex : plan.pieceIndexes) {
             transfers.put(pieceIndex, new PieceTransfer(pieceIndex, plan.pieceSources.apply(pieceIndex), cache));
         }
     }
 
     @Override
-    public CompletableFuture<Cut> getResult() {
+    public CompletableFuture<VerifiedPieces> getResult() {
         return result;
     }
 
@@ -108,6 +115,10 @@ final class PieceDownload implements Download {
         lastProgressNs = clockNs.getAsLong();
         lastRetryNs = lastProgressNs;
         setRoundTimeout(lastProgressNs, plan.roundTimeoutNs);
+        PieceHash knownHash = plan.knownHash;
+        if (knownHash != null) {
+            setHashes(pieceIndex -> knownHash);
+        }
         requestRoot();
         // Each server answers first for the pieces that it renders first, which then fill its windows.
         Map<Integer, List<Runnable>> requestsByRank = new TreeMap<>();
@@ -153,7 +164,7 @@ final class PieceDownload implements Download {
         setRoundTimeout(nowNs, 2 * roundTimeoutNs);
         plan.rootSources.startRound(serverId -> true);
         requestRoot();
-        if (root != null) {
+        if (hashes != null) {
             for (ServerLink link : links.values()) {
                 List.copyOf(link.getOpenRequests()).forEach(link::closeRequest);
                 transfers.values().forEach(link::addCandidate);
@@ -161,7 +172,7 @@ final class PieceDownload implements Download {
         }
         for (PieceTransfer transfer : transfers.values()) {
             if (!transfer.hasAllParts()) {
-                transfer.startRound(root != null);
+                transfer.startRound(hashes != null);
                 requestLayouts(transfer);
             }
         }
@@ -182,7 +193,7 @@ final class PieceDownload implements Download {
     }
 
     private void requestRoot() {
-        if (root == null) {
+        if (hashes == null) {
             for (int serverId : plan.rootSources.activateServers()) {
                 getLink(serverId)
                         .selectNextStream()
@@ -208,11 +219,19 @@ final class PieceDownload implements Download {
             return;
         }
         root = received;
+        setHashes(received::getPieceHash);
+    }
+
+    private void setHashes(IntFunction<PieceHash> confirmed) {
+        hashes = confirmed;
         rootNs = clockNs.getAsLong();
         lastProgressNs = rootNs;
         for (PieceTransfer transfer : transfers.values()) {
             failIfRefused(transfer);
             verifyPiece(transfer);
+        }
+        if (transfers.isEmpty()) {
+            completeDownload();
         }
     }
 
@@ -328,7 +347,7 @@ final class PieceDownload implements Download {
 
     /** Until the root has arrived, a refusal may come from another history, or the replicas may name a better cause. */
     private void failIfRefused(PieceTransfer transfer) {
-        ErrorCode refusal = root == null || transfer.hasAllParts()
+        ErrorCode refusal = hashes == null || transfer.hasAllParts()
                 ? null
                 : transfer.getSources().findRefusal();
         if (refusal != null) {
@@ -337,33 +356,21 @@ final class PieceDownload implements Download {
     }
 
     private void verifyPiece(PieceTransfer transfer) {
-        CutRoot confirmed = root;
+        IntFunction<PieceHash> confirmed = hashes;
         if (confirmed == null || transfer.isVerified()) {
             return;
         }
-        if (!transfer.verifyIfComplete(confirmed)) {
+        if (!transfer.verifyIfComplete(confirmed.apply(transfer.getPieceIndex()))) {
             requestLayouts(transfer);
         } else if (transfer.isVerified() && ++verifiedCount == transfers.size()) {
-            completeCut(confirmed);
+            completeDownload();
         }
     }
 
-    private void completeCut(CutRoot confirmed) {
-        Cut cut;
-        try {
-            cut = new Cut(
-                    confirmed,
-                    plan.slices,
-                    transfers.values().stream()
-                            .map(PieceTransfer::getVerifiedPiece)
-                            .toList(),
-                    cache.getPool());
-        } catch (MalformedDataException e) {
-            failDownload(ErrorCode.MALFORMED_REQUEST, "matches its root, but is malformed: " + e.getMessage());
-            return;
-        }
+    private void completeDownload() {
         reportProgress();
-        result.complete(cut);
+        result.complete(new VerifiedPieces(
+                root, transfers.values().stream().map(PieceTransfer::getVerifiedPiece).toList()));
     }
 
     private void fillWindows(ServerLink link) {
@@ -373,7 +380,7 @@ final class PieceDownload implements Download {
         for (PieceTransfer next = link.findNextPiece(); next != null; next = link.findNextPiece()) {
             requestPart(link, next, next.findUnrequestedIndex());
         }
-        if (root != null && link.hasIdleStream()) {
+        if (hashes != null && link.hasIdleStream()) {
             repeatOverdueRequests(link);
         }
     }
@@ -401,7 +408,7 @@ final class PieceDownload implements Download {
 
     /** Before the root, a request waits for the render and not for its link. */
     private long getAgeNs(PartRequest request, long nowNs) {
-        return root == null ? 0 : nowNs - Math.max(request.sendNs, rootNs);
+        return hashes == null ? 0 : nowNs - Math.max(request.sendNs, rootNs);
     }
 
     private ServerLink getLink(int serverId) {
@@ -421,7 +428,7 @@ final class PieceDownload implements Download {
     }
 
     private void failAsStalled() {
-        String causes = root == null
+        String causes = hashes == null
                 ? " and has no confirmed checksum" + plan.rootSources.describeFailures()
                 : transfers.values().stream()
                         .filter(transfer -> !transfer.isVerified())

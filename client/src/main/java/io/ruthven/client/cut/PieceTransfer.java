@@ -164,15 +164,15 @@ final class PieceTransfer {
         }
     }
 
-    /** Compares the piece with {@code root} if it is complete. Returns false, having discarded it, if they differ. */
-    boolean verifyIfComplete(CutRoot root) {
+    /** Compares the piece with {@code expectedHash} if it is complete. Returns false, having discarded it, if they differ. */
+    boolean verifyIfComplete(PieceHash expectedHash) {
         if (isVerified() || !hasAllParts()) {
             return true;
         }
         CutPiece piece = new CutPiece(listPresentParts());
-        if (piece.computeHash().equals(root.getPieceHash(pieceIndex))) {
+        if (piece.computeHash().equals(expectedHash)) {
             verifiedPiece = piece;
-            cache.putPiece(pieceIndex, piece);
+            cache.putPiece(pieceIndex, piece, expectedHash);
             earlierParts.values().forEach(cache.getPool()::recyclePart);
             earlierParts.clear();
             return true;

@@ -246,7 +246,8 @@ class PieceDownloadTest {
                 new PieceDownload.Plan(
                         99,
                         SLICE_COUNT,
-                        slices,
+                        CutRoot.listPieceIndexes(slices),
+ null,
                         new SourceSet(VOTER_IDS, Math.min(2, copyCount)),
                         pieceIndex -> new SourceSet(listCopies(pieceIndex), copyCount),
                         60 * MILLISECOND_NS,
@@ -270,7 +271,7 @@ class PieceDownloadTest {
                 events.remove().action.run();
             }
         }
-        return download.getResult();
+        return download.getResult().thenApply(pieces -> pieces.assembleCut(slices, cache.getPool()));
     }
 
     private static List<Integer> listCopies(int pieceIndex) {

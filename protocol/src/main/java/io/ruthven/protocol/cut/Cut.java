@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It holds all slices unless some were requested by name; a cut of format 1 has one. Accounts, chunks and cursors cover
  * the slices that it holds, in key order. Reading slice by slice is faster, because it needs no merge.
  */
-public final class Cut implements AutoCloseable {
+public final class Cut extends CutContents {
     private final CutBody body;
     private final Runnable recycler;
     private final AtomicBoolean closed;
@@ -54,6 +54,7 @@ public final class Cut implements AutoCloseable {
         this.closed = closed;
     }
 
+    @Override
     public int getFormatVersion() {
         return body.getFormatVersion();
     }
@@ -84,22 +85,14 @@ public final class Cut implements AutoCloseable {
                 part.digest());
     }
 
+    @Override
     public CutHeader getHeader() {
         return body.getHeader();
-    }
-
-    public long getPosition() {
-        return getHeader().position();
     }
 
     /** Returns the row count of the whole cut, even if this instance holds only some slices. */
     public long getRowCount() {
         return body.getRowCount();
-    }
-
-    /** Returns the row count of {@link #getSlices}. */
-    public long getLocalRowCount() {
-        return getHeader().getEntryCount(CutSection.ROWS);
     }
 
     /** Returns the checksum of the whole cut, in lower-case hexadecimal. */
@@ -112,29 +105,14 @@ public final class Cut implements AutoCloseable {
         return body.getFileLength();
     }
 
-    /** Returns the slice count of the whole cut. */
+    @Override
     public int getSliceCount() {
         return body.getSliceCount();
     }
 
-    /** Returns the slices that this instance holds. */
+    @Override
     public SliceRange getSlices() {
         return body.getSlices();
-    }
-
-    public boolean hasAllSlices() {
-        return getSlices().getCount() == getSliceCount();
-    }
-
-    /** Throws an {@link IllegalArgumentException} that names {@code operation}, unless {@link #hasAllSlices}. */
-    public void requireAllSlices(String operation) {
-        if (!hasAllSlices()) {
-            throw new IllegalArgumentException(operation + " needs a whole cut, but " + describeSlices());
-        }
-    }
-
-    String describeSlices() {
-        return "cut " + getPosition() + " holds only slices " + getSlices() + " of " + getSliceCount();
     }
 
     /** Returns a view of some of this instance's slices. Closing either closes both. */
@@ -145,56 +123,6 @@ public final class Cut implements AutoCloseable {
 
     public List<SourceStatistics> decodeSources() {
         return decodeSection(PieceSection.SOURCES, 0, SourceStatistics::decode);
-    }
-
-    /** Returns the names to which attributes refer; none in format 1. */
-    public List<AttributeName> decodeAttributeNames() {
-        return decodeSection(PieceSection.ATTRIBUTE_NAMES, 0, AttributeName::decode);
-    }
-
-    public List<Instrument> decodeInstruments() {
-        return decodeSection(
-                PieceSection.INSTRUMENTS, 0, reader -> readInstrument(reader).instrument());
-    }
-
-    /** Returns the instruments with their attributes, of which format 1 has none. */
-    public List<InstrumentEntry> decodeInstrumentEntries() {
-        return decodeSection(PieceSection.INSTRUMENTS, 0, this::readInstrument);
-    }
-
-    public List<Account> decodeAccounts() {
-        return mergeAccounts(AccountEntry::account, Account::id);
-    }
-
-    /** Returns the accounts with their attributes, of which format 1 has none. */
-    public List<AccountEntry> decodeAccountEntries() {
-        return mergeAccounts(Function.identity(), AccountEntry::getId);
-    }
-
-    public List<AccountEntry> decodeSliceAccounts(int slice) {
-        requireSlices(new SliceRange(slice, slice));
-        return decodeSection(PieceSection.ACCOUNTS, slice, reader -> readAccount(reader, slice));
-    }
-
-    public List<Mark> decodeMarks() {
-        return decodeSection(PieceSection.MARKS, 0, Mark::decode);
-    }
-
-    /** Passes the marks to {@code consumer} in order, without holding them all in memory. */
-    public void forEachMark(Consumer<Mark> consumer) {
-        forEachEntry(PieceSection.MARKS, 0, Mark::decode, consumer);
-    }
-
-    public List<ExchangeRate> decodeExchangeRates() {
-        return decodeSection(PieceSection.EXCHANGE_RATES, 0, ExchangeRate::decode);
-    }
-
-    /** Returns the splits in force. Throws {@link IllegalStateException} for format 1, which does not record them. */
-    public List<SplitEntry> decodeSplits() {
-        if (body instanceof ManifestBody) {
-            throw new IllegalStateException("cut " + getPosition() + " has format 1, which lists no splits");
-        }
-        return decodeSection(PieceSection.SPLITS, 0, SplitEntry::decode);
     }
 
     /** Returns the number of chunks, all of which but the last have {@link RowCodec#CHUNK_ROW_COUNT} rows. */
@@ -214,11 +142,12 @@ public final class Cut implements AutoCloseable {
         }
     }
 
+    @Override
     public int getSliceChunkCount(int slice) {
         return listChunks(slice).size();
     }
 
-    /** Does {@link #decodeChunk} for the rows of one slice. */
+    @Override
     public void decodeSliceChunk(int slice, int chunkIndex, RowBatch rows) {
         requireOpen();
         CutPart chunk = listChunks(slice).get(chunkIndex);
@@ -241,10 +170,9 @@ public final class Cut implements AutoCloseable {
         });
     }
 
-    /** Returns a cursor before the first row of one slice. */
-    public RowCursor openSliceCursor(int slice) {
-        return new RowCursor(
-                this, getSliceChunkCount(slice), (rows, chunkIndex) -> decodeSliceChunk(slice, chunkIndex, rows));
+    @Override
+    public List<CutPart> listParts(PieceSection section, int slice) {
+        return body.listParts(section, slice);
     }
 
     /** Writes the canonical cut file. */
@@ -274,54 +202,8 @@ public final class Cut implements AutoCloseable {
         return body.listParts(PieceSection.ROWS, slice);
     }
 
-    private <T> List<T> mergeAccounts(Function<AccountEntry, T> converter, ToIntFunction<T> idGetter) {
-        List<T> accounts = new ArrayList<>();
-        for (int slice = getSlices().first(); slice <= getSlices().last(); slice++) {
-            decodeSliceAccounts(slice).forEach(entry -> accounts.add(converter.apply(entry)));
-        }
-        accounts.sort(Comparator.comparingInt(idGetter)); // Merges the ascending runs.
-        return accounts;
-    }
-
-    private InstrumentEntry readInstrument(ByteReader reader) {
-        return body instanceof PieceBody
-                ? InstrumentEntry.decode(reader)
-                : new InstrumentEntry(Instrument.decode(reader), Attributes.NONE);
-    }
-
-    private AccountEntry readAccount(ByteReader reader, int slice) {
-        AccountEntry entry = body instanceof PieceBody
-                ? AccountEntry.decode(reader)
-                : new AccountEntry(Account.decode(reader), Attributes.NONE);
-        SliceReader.checkSlice(entry.getId(), slice, getSliceCount());
-        return entry;
-    }
-
-    private <T> List<T> decodeSection(PieceSection section, int slice, Function<ByteReader, T> decoder) {
-        List<T> entries = new ArrayList<>();
-        forEachEntry(section, slice, decoder, entries::add);
-        return entries;
-    }
-
-    private <T> void forEachEntry(
-            PieceSection section, int slice, Function<ByteReader, T> decoder, Consumer<T> consumer) {
-        for (CutPart part : body.listParts(section, slice)) {
-            requireOpen();
-            ByteReader reader = part.openEntries();
-            for (int remaining = part.getEntryCount(); remaining > 0; remaining--) {
-                consumer.accept(decoder.apply(reader));
-            }
-            reader.requireEnd();
-        }
-    }
-
-    private void requireSlices(SliceRange slices) {
-        if (!getSlices().containsSlice(slices.first()) || !getSlices().containsSlice(slices.last())) {
-            throw new IllegalArgumentException("slices " + slices + " are not available: " + describeSlices());
-        }
-    }
-
-    private void requireOpen() {
+    @Override
+    public void requireOpen() {
         if (closed.get()) {
             throw new IllegalStateException("cut " + getPosition() + " is closed");
         }

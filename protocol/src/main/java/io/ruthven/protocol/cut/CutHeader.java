@@ -91,7 +91,7 @@ public record CutHeader(
                 reader.readUuid(), reader.readLong(), reader.readLong(), reader.readLong(), reader.readString());
     }
 
-    CutHeader withEntryCounts(Map<CutSection, Integer> counts) {
+    public CutHeader withEntryCounts(Map<CutSection, Integer> counts) {
         return new CutHeader(clusterId, position, timestampMicros, previousEndOfDayPosition, marksVersion, counts);
     }
 

@@ -13,7 +13,7 @@ public record CutPart(byte[] bytes, int offset, int length, byte[] digest) {
     }
 
     /** Returns the entry count of a part whose prefix has been verified. */
-    int getEntryCount() {
+    public int getEntryCount() {
         return Bytes.getInt(bytes, offset + Integer.BYTES);
     }
 

@@ -21,6 +21,13 @@ public record CutPiece(List<CutPart> parts) {
         return Slices.mixBits(id) >>> BOUNDARY_SHIFT == 0;
     }
 
+    /** Requires that this piece matches a hash of the cluster. */
+    public List<CutPart> listParts(PieceSection section) {
+        return parts.stream()
+                .filter(part -> part.openReader().readInt() == section.getCode())
+                .toList();
+    }
+
     /** Returns the part count, and the length and SHA-256 of each part. */
     public byte[] encodeManifest() {
         ByteWriter writer = new ByteWriter().writeInt(parts.size());

@@ -14,7 +14,7 @@ public final class RowCursor {
     /** The key after the last row. It is above every row's key, which simplifies merging. */
     public static final long END_KEY = Long.MAX_VALUE;
 
-    private final Cut cut;
+    private final CutContents cut;
     private final int chunkCount;
     private final ObjIntConsumer<RowBatch> chunkDecoder;
     private final RowBatch rows = new RowBatch();
@@ -24,7 +24,7 @@ public final class RowCursor {
     private final Map<Integer, Instrument> instruments = new HashMap<>();
 
     /** {@code chunkDecoder} is called for each chunk index in turn. */
-    RowCursor(Cut cut, int chunkCount, ObjIntConsumer<RowBatch> chunkDecoder) {
+    RowCursor(CutContents cut, int chunkCount, ObjIntConsumer<RowBatch> chunkDecoder) {
         this.cut = cut;
         this.chunkCount = chunkCount;
         this.chunkDecoder = chunkDecoder;

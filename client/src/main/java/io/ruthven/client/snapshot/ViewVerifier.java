@@ -1,0 +1,162 @@
+package io.ruthven.client.snapshot;
+
+import io.ruthven.client.cut.AgreedSummary;
+import java.util.concurrent.CompletableFuture;
+import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutPiece;
+import io.ruthven.protocol.cut.CutRoot;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.List;
+import java.util.Optional;
+import io.ruthven.protocol.cut.PartPool;
+import io.ruthven.client.cut.PieceClient;
+import io.ruthven.rows.cut.PieceRenderer;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.protocol.slice.SliceRange;
+import io.ruthven.protocol.cut.SnapshotReceipt;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import io.ruthven.client.cut.VerifiedPieces;
+
+/**
+ * Internal: turns the views of one book into verified snapshots and cuts. It downloads the slices if there is no view, or
+ * if the view differs from the cluster, so its result never depends on the book being right. Thread-safe.
+ */
+public final class ViewVerifier {
+    private static final int RENDER_PARALLELISM = Math.min(8, Runtime.getRuntime().availableProcessors());
+
+    /** Learns how the book relates to the cuts. */
+    public interface Observer {
+        /** Every byte of the book's view at {@code position} matches the confirmed cut. */
+        void onVerified(long position);
+
+        /** The book had no view at {@code position}, where the cluster has {@code rowCount} rows. */
+        void onMissed(long position, long rowCount);
+    }
+
+    private final RuthvenClient client;
+    private final SliceRange slices;
+    private final RecentViews views;
+    private final Observer observer;
+    private final PartPool pool = new PartPool(PartPool.DEFAULT_MAX_FREE_BYTES);
+    private final PieceRenderer renderer;
+
+    public ViewVerifier(RuthvenClient client, SliceRange slices, RecentViews views, Executor executor, Observer observer) {
+        this.client = client;
+        this.slices = slices;
+        this.views = views;
+        this.observer = observer;
+        renderer = new PieceRenderer(executor, RENDER_PARALLELISM, pool, () -> {});
+    }
+
+    public CompletableFuture<BookSnapshot> createSnapshot(String requestId, String marksVersion) {
+        return client.trackCall(placeCut(requestId, marksVersion).thenCompose(this::takeSnapshot));
+    }
+
+    public CompletableFuture<Cut> createCut(String requestId, String marksVersion) {
+        return client.trackCall(placeCut(requestId, marksVersion).thenCompose(this::takeCut));
+    }
+
+    private CompletableFuture<Long> placeCut(String requestId, String marksVersion) {
+        CreateCut command = new CreateCut(requestId, marksVersion, CutRoot.FORMAT_VERSION);
+        return views.findPosition(command, () -> client.getCutClient().placeCut(command));
+    }
+
+    private CompletableFuture<BookSnapshot> takeSnapshot(long position) {
+        CompletableFuture<Optional<BookView>> awaited = views.awaitView(position);
+        if (awaited.isDone() && awaited.join().isEmpty()) {
+            return downloadMissedCut(position).thenCompose(this::wrapCut);
+        }
+        // The requests overlap the book's way to the marker, and the one for the root comes last.
+        CompletableFuture<CutRoot> root = new CompletableFuture<>();
+        CompletableFuture<AgreedSummary> summary = getPieces().pollSummary(position, slices, root);
+        CompletableFuture<CutPiece> reference = summary.thenCompose(
+                agreed -> getPieces().downloadReference(position, agreed.receipt().referenceHash()));
+        var unused = getPieces().downloadPieces(position, List.of()).whenComplete((pieces, failure) -> {
+            if (failure == null) {
+                root.complete(pieces.getRoot());
+            } else {
+                root.completeExceptionally(failure);
+            }
+        });
+        return useView(
+                awaited,
+                view -> reference.thenCompose(piece -> view.verifySummaries(summary.join().receipt())
+                        ? CompletableFuture.completedFuture(new BookSnapshot(
+                                new ViewContents(view.retain(), summary.join(), piece),
+                                summary.join().receipt(),
+                                confirmView(view, summary.join().receipt(), root)))
+                        : getPieces().downloadSlices(position, slices).thenCompose(this::wrapCut)),
+                () -> downloadMissedCut(position).thenCompose(this::wrapCut));
+    }
+
+    /** Summaries are kept incrementally, so only this render notices a page that was damaged in memory. */
+    private CompletableFuture<String> confirmView(
+            BookView view, SnapshotReceipt receipt, CompletableFuture<CutRoot> root) {
+        long position = view.getWatermark().position();
+        view.retain();
+        return client.trackCall(root.thenCompose(confirmed -> view.hashSlices(renderer, pool).thenApply(hashes -> {
+                    if (!view.verifyHashes(hashes, confirmed)
+                            || !confirmed.referenceHash().equals(receipt.referenceHash())) {
+                        throw new DivergenceException(position);
+                    }
+                    observer.onVerified(position);
+                    return confirmed.computeChecksum();
+                }))
+                .whenComplete((checksum, failure) -> view.release()));
+    }
+
+    /** A cut lacks only the term of its position. */
+    private CompletableFuture<BookSnapshot> wrapCut(Cut cut) {
+        return getPieces()
+                .pollSummary(cut.getPosition(), slices, CompletableFuture.completedFuture(cut.getRoot()))
+                .thenApply(agreed ->
+                        new BookSnapshot(cut, agreed.receipt(), CompletableFuture.completedFuture(cut.getChecksum())));
+    }
+
+    private CompletableFuture<Cut> takeCut(long position) {
+        CompletableFuture<Optional<BookView>> awaited = views.awaitView(position);
+        if (awaited.isDone() && awaited.join().isEmpty()) {
+            return downloadMissedCut(position);
+        }
+        CompletableFuture<VerifiedPieces> voterPieces =
+                getPieces().downloadPieces(position, List.of(CutRoot.HEADER_PIECE, CutRoot.REFERENCE_PIECE));
+        return useView(
+                awaited,
+                view -> view.renderSlices(renderer)
+                        .thenCompose(rendered -> voterPieces.thenCompose(others -> assembleCut(view, others, rendered))),
+                () -> downloadMissedCut(position));
+    }
+
+    private CompletableFuture<Cut> assembleCut(BookView view, VerifiedPieces others, List<CutPiece> rendered) {
+        long position = others.getRoot().position();
+        if (!view.verifyHashes(BookView.computeHashes(rendered), others.getRoot())) {
+            return getPieces().downloadSlices(position, slices);
+        }
+        observer.onVerified(position);
+        List<CutPiece> all = Stream.concat(others.pieces().stream(), rendered.stream()).toList();
+        return CompletableFuture.completedFuture(new VerifiedPieces(others.root(), all).assembleCut(slices, pool));
+    }
+
+    /** Releases the awaited view once the result of {@code action} is complete. */
+    private static <T> CompletableFuture<T> useView(
+            CompletableFuture<Optional<BookView>> awaited,
+            Function<BookView, CompletableFuture<T>> action,
+            Supplier<CompletableFuture<T>> fallback) {
+        return awaited.thenCompose(found -> found.map(action).orElseGet(fallback))
+                .whenComplete((result, failure) -> awaited.join().ifPresent(BookView::release));
+    }
+
+    private CompletableFuture<Cut> downloadMissedCut(long position) {
+        return getPieces().downloadSlices(position, slices).thenApply(cut -> {
+            observer.onMissed(position, cut.getRowCount());
+            return cut;
+        });
+    }
+
+    private PieceClient getPieces() {
+        return client.getCutClient().getPieceClient();
+    }
+}
