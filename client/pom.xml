@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>io.ruthven</groupId>
-      <artifactId>ruthven-protocol</artifactId>
+      <artifactId>ruthven-rows</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -97,6 +97,8 @@
               <sourceFileIncludes>
                 <include>io/ruthven/client/*.java</include>
                 <include>io/ruthven/client/cut/*.java</include>
+                <include>io/ruthven/client/changes/*.java</include>
+                <include>io/ruthven/client/snapshot/*.java</include>
                 <include>io/ruthven/client/history/*.java</include>
                 <include>io/ruthven/client/config/ClusterConfig.java</include>
                 <include>io/ruthven/client/config/ConfigException.java</include>

@@ -77,7 +77,7 @@ class ArchitectureTest {
         "rows, protocol",
         "state, protocol rows",
         "history, protocol runtime rows state storage",
-        "client, protocol runtime",
+        "client, protocol runtime rows",
         "server, protocol runtime consensus storage rows state history client",
         "shard, protocol runtime storage rows client server",
         "http, protocol runtime consensus client server csv",

@@ -8,10 +8,10 @@ import io.ruthven.protocol.slice.SliceSummary;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Request.GetCutSummary;
+import io.ruthven.protocol.wire.Responder;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.rows.slice.Slice;
-import io.ruthven.protocol.wire.Responder;
 import io.ruthven.shard.extension.EventTask;
 import io.ruthven.shard.extension.ShardContext;
 import io.ruthven.shard.extension.ShardExtension;
@@ -107,7 +107,9 @@ final class CutSummaries implements ShardExtension {
             return;
         }
         SortedMap<Integer, SliceSummary> selected = new TreeMap<>(all.slices()
-                .subMap(waiting.request.slices().first(), waiting.request.slices().last() + 1));
+                .subMap(
+                        waiting.request.slices().first(),
+                        waiting.request.slices().last() + 1));
         selected.keySet().removeIf(slice -> context.findRefusal(slice) != null);
         ByteWriter writer = new ByteWriter();
         new CutSummary(all.term(), null, selected).encode(writer);

@@ -10,9 +10,9 @@ final class ShardExtensions {
     private ShardExtensions() {}
 
     /** A constructor may call only those methods of {@code context} that return constants. */
-    @SuppressWarnings("UnusedVariable")
     static List<ShardExtension> createExtensions(ShardContext context) {
         List<ShardExtension> extensions = new ArrayList<>();
+        extensions.add(new CutSummaries(context));
         return extensions;
     }
 }

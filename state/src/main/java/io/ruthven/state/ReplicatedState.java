@@ -97,7 +97,8 @@ final class ReplicatedState {
                 catalogs.getMarks().findCutMarks(cut.marksVersion(), reference),
                 positions.takeSnapshot(),
                 () -> CutSplits.listEntries(reference),
-                catalogs.findShards() != null);
+                catalogs.findShards() != null,
+                catalogs.getDigests().toArray());
     }
 
     static void checkVersion(Genesis genesis) {

@@ -2,15 +2,16 @@ package io.ruthven.cli.cut;
 
 import static io.ruthven.cli.testing.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.cli.testing.ClusterFixture;
 import io.ruthven.cli.testing.CommandResult;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.changes.LiveBook;
+import io.ruthven.client.snapshot.BookSnapshot;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutFile;
+import io.ruthven.protocol.cut.SnapshotCoverage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -126,16 +127,23 @@ class SlicedCutCommandTest {
     }
 
     @Test
-    void liveBookStartsFromFormat2OnlyWithoutShardServers() throws IOException {
+    void liveBookStartsFromAFileOfFormat2() throws IOException {
         try (RuthvenClient client = RuthvenClient.connect(unsharded.getCluster().getConfigFile());
                 LiveBook book = client.getHistoryClient().startLiveBook(CutFile.readCut(getFile("one-slice")));
                 Cut cut = book.createCut("live", "").join()) {
             assertThat(cut.getRowCount()).isEqualTo(ROW_COUNT);
             assertThat(book.readPositions(7).value()).hasSize(200);
         }
-        try (RuthvenClient client = RuthvenClient.connect(sharded.getCluster().getConfigFile())) {
-            assertThatThrownBy(() -> client.getHistoryClient().startLiveBook(CutFile.readCut(getFile("whole"))))
-                    .hasMessageContaining("a live book is not supported on a sharded cluster");
+        try (RuthvenClient client = RuthvenClient.connect(sharded.getCluster().getConfigFile());
+                LiveBook book = client.getHistoryClient().startLiveBook(CutFile.readCut(getFile("whole")));
+                BookSnapshot snapshot = book.createSnapshot("live").join();
+                Cut cut = book.createCut("live", "").join()) {
+            SnapshotCoverage coverage = new SnapshotCoverage();
+            coverage.addReceipt(snapshot.getReceipt());
+            assertThat(coverage.requireComplete()).isEqualTo(SnapshotCoverage.computeChecksum(cut));
+            assertThat(coverage.getRowCount()).isEqualTo(ROW_COUNT);
+            assertThat(snapshot.getConfirmation().join()).isEqualTo(cut.getChecksum());
+            assertThat(book.readPositions(7).value()).hasSize(200);
         }
     }
 

@@ -2,15 +2,15 @@ package io.ruthven.client.changes;
 
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Attributes;
-import java.math.BigDecimal;
+import io.ruthven.protocol.cut.RowBatch;
+import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.feed.ChangeSink;
+import io.ruthven.protocol.history.RowChange;
 import io.ruthven.protocol.number.Int128;
+import io.ruthven.rows.slice.Slice;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
-import io.ruthven.protocol.cut.RowBatch;
-import io.ruthven.protocol.history.RowChange;
-import io.ruthven.protocol.cut.RowKey;
-import io.ruthven.rows.slice.Slice;
 
 /** Applies changes to {@code table}, and appends those of rows to {@code changes} as the change stream has them. */
 record ChangeCollector(Slice table, List<RowChange> changes) implements ChangeSink {
@@ -35,7 +35,11 @@ record ChangeCollector(Slice table, List<RowChange> changes) implements ChangeSi
         Integer scales = table.findScales(key);
         table.removeRow(key);
         RowChange last = convertAmounts(
-                        key, Objects.requireNonNull(scales), rows.getQuantity(0), rows.getCashHigh(0), rows.getCashLow(0))
+                        key,
+                        Objects.requireNonNull(scales),
+                        rows.getQuantity(0),
+                        rows.getCashHigh(0),
+                        rows.getCashLow(0))
                 .negate();
         changes.add(new RowChange(last.accountId(), last.instrumentId(), last.quantity(), last.cash(), true));
     }

@@ -1,33 +1,33 @@
 package io.ruthven.client.changes;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
 import io.ruthven.client.Awaiter;
+import io.ruthven.client.CutLister;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.Versioned;
+import io.ruthven.client.cut.CutClient;
 import io.ruthven.client.snapshot.BookSnapshot;
 import io.ruthven.client.snapshot.BookView;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import io.ruthven.client.snapshot.RecentViews;
+import io.ruthven.client.snapshot.ViewVerifier;
+import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.cut.Cut;
-import io.ruthven.client.cut.CutClient;
-import io.ruthven.client.CutLister;
 import io.ruthven.protocol.cut.CutRoot;
-import io.ruthven.protocol.wire.ErrorCode;
-import java.util.concurrent.Executor;
 import io.ruthven.protocol.feed.FeedPage;
-import java.util.List;
-import io.ruthven.protocol.MalformedDataException;
-import org.jspecify.annotations.Nullable;
+import io.ruthven.protocol.history.RowChange;
+import io.ruthven.protocol.slice.SliceRange;
+import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.PositionRow;
-import io.ruthven.client.snapshot.RecentViews;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Response;
-import io.ruthven.protocol.history.RowChange;
-import io.ruthven.client.RuthvenClient;
-import io.ruthven.protocol.slice.SliceRange;
-import io.ruthven.client.Versioned;
-import io.ruthven.client.snapshot.ViewVerifier;
 import io.ruthven.protocol.wire.Watermark;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A live book that follows the feed of some slices. It never stops for a cut, but keeps a view at each. Event loops never
@@ -305,7 +305,12 @@ final class FeedBook extends LiveBook {
         isReloading = true;
         CutClient cuts = client.getCutClient();
         CompletableFuture<Cut> download = cutPosition == 0
-                ? cuts.createCut("live-book-" + Long.toHexString(client.getPlatform().getRandom().nextLong()), "", slices)
+                ? cuts.createCut(
+                        "live-book-"
+                                + Long.toHexString(
+                                        client.getPlatform().getRandom().nextLong()),
+                        "",
+                        slices)
                 : cuts.getPieceClient().downloadSlices(cutPosition, slices);
         var unused = download.thenAcceptAsync(this::reloadAndClose, executor)
                 .whenCompleteAsync((done, cause) -> finishReload(cause), executor);
@@ -329,7 +334,8 @@ final class FeedBook extends LiveBook {
             }
         }
         client.getLoop()
-                .execute(() -> client.getLoop().schedule(RETRY_DELAY_NS, () -> executor.execute(this::reloadIfStopped)));
+                .execute(
+                        () -> client.getLoop().schedule(RETRY_DELAY_NS, () -> executor.execute(this::reloadIfStopped)));
     }
 
     private synchronized void reloadIfStopped() {

@@ -1,19 +1,19 @@
 package io.ruthven.client.changes;
 
 import io.ruthven.client.Awaiter;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.Versioned;
 import io.ruthven.client.snapshot.BookSnapshot;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutRoot;
+import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.protocol.wire.ErrorCode;
-import java.util.concurrent.Executor;
-import java.util.List;
 import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.protocol.wire.RequestFailedException;
-import io.ruthven.client.RuthvenClient;
-import io.ruthven.protocol.slice.SliceRange;
-import io.ruthven.client.Versioned;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /**
  * A copy of the rows of a cut's slices that follows the log. Each read shows exactly one log position, which never
@@ -114,8 +114,9 @@ public abstract sealed class LiveBook implements AutoCloseable permits FeedBook,
 
     static void requireSlices(Cut cut, int sliceCount, SliceRange slices) {
         if (cut.getSliceCount() != sliceCount || !cut.getSlices().equals(slices)) {
-            throw new IllegalArgumentException("the live book holds slices " + slices + " of " + sliceCount + ", but cut "
-                    + cut.getPosition() + " holds slices " + cut.getSlices() + " of " + cut.getSliceCount());
+            throw new IllegalArgumentException(
+                    "the live book holds slices " + slices + " of " + sliceCount + ", but cut " + cut.getPosition()
+                            + " holds slices " + cut.getSlices() + " of " + cut.getSliceCount());
         }
     }
 

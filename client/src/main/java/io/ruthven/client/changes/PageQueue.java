@@ -1,21 +1,21 @@
 package io.ruthven.client.changes;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Consumer;
-import java.util.concurrent.Executor;
+import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.feed.FeedListener;
-import io.ruthven.protocol.feed.FeedPage;
 import io.ruthven.client.feed.FeedSubscription;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Queue;
+import io.ruthven.protocol.feed.FeedPage;
+import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
-import io.ruthven.client.RuthvenClient;
-import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.protocol.wire.Watermark;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Hands the pages of one subscription to an executor, in order. The feed pauses while too many wait. Thread-safe. */
 final class PageQueue implements FeedListener, AutoCloseable {
@@ -46,8 +46,8 @@ final class PageQueue implements FeedListener, AutoCloseable {
                 new Watermark(afterPosition, 0),
                 sliceCount,
                 IntStream.rangeClosed(slices.first(), slices.last()).boxed().toList());
-        subscription =
-                FeedSubscription.start(client, client.getBulkConnector().getLoops(1).get(0), request, slices.first(), this);
+        subscription = FeedSubscription.start(
+                client, client.getBulkConnector().getLoops(1).get(0), request, slices.first(), this);
     }
 
     @Override

@@ -1,35 +1,35 @@
 package io.ruthven.client.changes;
 
-import io.ruthven.protocol.cut.AccountEntry;
-import java.util.ArrayList;
+import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.Attributes;
-import io.ruthven.protocol.feed.ChangeSink;
-import java.util.Comparator;
-import java.util.function.Consumer;
+import io.ruthven.protocol.cut.AccountEntry;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.IdIndex;
+import io.ruthven.protocol.cut.RowBatch;
+import io.ruthven.protocol.cut.RowKey;
+import io.ruthven.protocol.feed.ChangeSink;
 import io.ruthven.protocol.feed.FeedEvent;
 import io.ruthven.protocol.feed.FeedPage;
-import io.ruthven.protocol.cut.IdIndex;
-import java.util.stream.IntStream;
-import java.util.function.IntUnaryOperator;
-import java.util.List;
-import io.ruthven.protocol.MalformedDataException;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.ruthven.rows.position.PagePool;
-import io.ruthven.protocol.wire.PositionRow;
-import io.ruthven.rows.position.PositionSnapshot;
-import java.util.PriorityQueue;
-import java.util.Queue;
-import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.protocol.slice.RowDigest;
-import io.ruthven.protocol.cut.RowKey;
-import io.ruthven.rows.slice.Slice;
 import io.ruthven.protocol.slice.SliceRange;
-import io.ruthven.rows.slice.SliceSnapshot;
 import io.ruthven.protocol.slice.SliceSummary;
 import io.ruthven.protocol.slice.Slices;
+import io.ruthven.protocol.wire.PositionRow;
+import io.ruthven.rows.position.PagePool;
+import io.ruthven.rows.position.PositionSnapshot;
+import io.ruthven.rows.slice.Slice;
+import io.ruthven.rows.slice.SliceSnapshot;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The accounts and rows of a {@link FeedBook}, in the tables that a shard server has. Not thread-safe. */
 final class SliceTables {
@@ -119,8 +119,8 @@ final class SliceTables {
     List<PositionRow> readPositions(int accountId) {
         int slice = Slices.getSlice(accountId, sliceCount);
         if (!slices.containsSlice(slice)) {
-            throw new IllegalArgumentException(
-                    "account " + accountId + " belongs to slice " + slice + ", but the live book holds slices " + slices);
+            throw new IllegalArgumentException("account " + accountId + " belongs to slice " + slice
+                    + ", but the live book holds slices " + slices);
         }
         Slice table = getTable(slice);
         RowBatch rows = new RowBatch();
@@ -136,7 +136,8 @@ final class SliceTables {
         try {
             Queue<Cursor> cursors = new PriorityQueue<>(Comparator.comparingLong(Cursor::getKey));
             IntStream.range(0, tables.size())
-                    .mapToObj(index -> new Cursor(tables.get(index), snapshots.get(index).rows()))
+                    .mapToObj(index ->
+                            new Cursor(tables.get(index), snapshots.get(index).rows()))
                     .filter(Cursor::advance)
                     .forEach(cursors::add);
             for (Cursor cursor = cursors.poll(); cursor != null; cursor = cursors.poll()) {

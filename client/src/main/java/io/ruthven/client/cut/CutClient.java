@@ -1,7 +1,6 @@
 package io.ruthven.client.cut;
 
 import io.ruthven.client.RuthvenClient;
-import io.ruthven.client.Versioned;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.command.AdvanceLogTime;
@@ -14,21 +13,14 @@ import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.cut.PartPool;
-import io.ruthven.protocol.slice.SliceMap;
 import io.ruthven.protocol.slice.SliceRange;
-import io.ruthven.protocol.slice.Slices;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.runtime.Clock;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -48,15 +40,11 @@ public final class CutClient implements AutoCloseable {
     private final RuthvenClient client;
     private final Clock clock;
     private final ServerStreams streams;
-    private final List<Download> downloads = new CopyOnWriteArrayList<>();
+    private final DownloadScheduler scheduler;
     private final PartPool pool = new PartPool(PartPool.DEFAULT_MAX_FREE_BYTES);
-    private final PartCache cache = new PartCache(pool);
+    private final PieceClient pieces;
     private final Runnable closeListener = this::close;
     private volatile Consumer<DownloadProgress> progressListener = progress -> {};
-    private volatile boolean isClosed;
-
-    /** Kept until a download fails, because reading it takes a round trip to the leader. */
-    private volatile @Nullable SliceMap sliceMap;
 
     /** Opens up to three connections to each replica. From eight processors on, each has its own thread. */
     public CutClient(RuthvenClient client) {
@@ -72,6 +60,8 @@ public final class CutClient implements AutoCloseable {
         this.client = client;
         clock = client.getPlatform().getClock();
         streams = new ServerStreams(client, streamsPerReplica, threadCount);
+        scheduler = new DownloadScheduler(client, streams);
+        pieces = new PieceClient(client, streams, scheduler, pool);
         client.getBulkConnector().addCloseListener(closeListener);
     }
 
@@ -85,7 +75,7 @@ public final class CutClient implements AutoCloseable {
 
     /** Returns whether this instance or its {@link RuthvenClient} has been closed. */
     public boolean isClosed() {
-        return isClosed;
+        return scheduler.isClosed();
     }
 
     /** Returns the format of new cuts: 2 if the configuration lists shard servers, and otherwise 1. */
@@ -132,8 +122,17 @@ public final class CutClient implements AutoCloseable {
 
     /** Places a cut in the log without downloading it, and returns its position. */
     public CompletableFuture<Long> placeCut(String requestId, String marksVersion) {
-        return submitCommand(requestId, new CreateCut(requestId, marksVersion, getDefaultFormatVersion()))
-                .thenApply(Result::position);
+        return placeCut(new CreateCut(requestId, marksVersion, getDefaultFormatVersion()));
+    }
+
+    /** Does the same in the format of {@code command}. */
+    public CompletableFuture<Long> placeCut(CreateCut command) {
+        return submitCommand(command.requestId(), command).thenApply(Result::position);
+    }
+
+    /** Internal: returns what a live book needs of cuts in format 2. */
+    public PieceClient getPieceClient() {
+        return pieces;
     }
 
     /** Internal: downloads a new cut of format 1, except for those of {@code knownParts} that its manifest lists. */
@@ -185,9 +184,8 @@ public final class CutClient implements AutoCloseable {
     /** Fails the downloads in progress and closes the connections. Cuts already delivered stay valid. */
     @Override
     public void close() {
-        isClosed = true;
         client.getBulkConnector().removeCloseListener(closeListener);
-        failDownloads();
+        scheduler.close();
         streams.close();
     }
 
@@ -196,45 +194,32 @@ public final class CutClient implements AutoCloseable {
     }
 
     private CompletableFuture<Cut> downloadManifestCut(long position, boolean isNew, KnownParts knownParts) {
-        CutDownload download = new CutDownload(position, orderReplicas(position), pool, getTimeoutNs());
+        CutDownload download =
+                new CutDownload(position, scheduler.orderReplicas(position), pool, scheduler.getTimeoutNs());
         download.setProgressListener(progressListener);
         download.setKnownParts(knownParts);
-        long roundTimeoutNs = computeRoundTimeoutNs(isNew);
-        addDownload(download);
-        download.start(clock.getMonotonicNs(), isNew ? countFastFollowers() : 1, roundTimeoutNs);
+        long roundTimeoutNs = scheduler.computeRoundTimeoutNs(isNew);
+        int replicaCount = isNew ? scheduler.countFastFollowers() : 1;
+        scheduler.startDownload(download, () -> download.start(clock.getMonotonicNs(), replicaCount, roundTimeoutNs));
         var unused = knownParts.parts().exceptionally(failure -> List.of()).thenAccept(download::onKnownParts);
-        client.getLoop().execute(() -> checkTimeouts(download));
         return download.getResult();
     }
 
-    private CompletableFuture<Cut> downloadPieceCut(
-            long position, boolean isNew, SliceMap map, @Nullable SliceRange slices) {
-        List<Integer> replicaIds =
-                orderReplicas(position).stream().map(CutDownload.Replica::id).toList();
-        int replicaCount = isNew ? countFastFollowers() : 1;
-        List<List<Integer>> rankedIds = map.rankCopies();
-        // A shard server rebuilds nothing, so all copies are asked even for an old cut.
-        PieceDownload.Plan plan = new PieceDownload.Plan(
-                position,
-                map.getSliceCount(),
-                slices == null ? SliceRange.ofAll(map.getSliceCount()) : slices,
-                new SourceSet(replicaIds, replicaCount),
-                pieceIndex -> pieceIndex < CutRoot.FIRST_SLICE_PIECE || !map.isSharded()
-                        ? new SourceSet(replicaIds, replicaCount)
-                        : new SourceSet(
-                                selectKnownCopies(position, pieceIndex - CutRoot.FIRST_SLICE_PIECE, rankedIds),
-                                Slices.COPY_COUNT),
-                computeRoundTimeoutNs(isNew),
-                getTimeoutNs());
-        PieceDownload download =
-                new PieceDownload(plan, streams.getServers(), cache, clock::getMonotonicNs, progressListener);
-        addDownload(download);
-        download.start();
-        client.getLoop().execute(() -> checkTimeouts(download));
-        return download.getResult().whenComplete((cut, failure) -> {
-            if (failure != null) {
-                sliceMap = null;
+    /** Tries the default format first. A replica refuses the format that the position does not have. */
+    private CompletableFuture<Cut> downloadAnyFormat(long position, @Nullable SliceRange slices) {
+        return pieces.resolveSliceMap(slices).thenCompose(map -> {
+            Supplier<CompletableFuture<Cut>> format1 = () -> downloadManifestCut(position, false, KnownParts.NONE);
+            Supplier<CompletableFuture<Cut>> format2 =
+                    () -> pieces.downloadCut(position, false, map, slices, progressListener);
+            if (map.getSliceCount() > 1 && slices != null) {
+                return format2.get();
             }
+            return (hasShards() ? format2 : format1)
+                    .get()
+                    .exceptionallyCompose(failure ->
+                            RequestFailedException.fromCause(failure).getCode() == ErrorCode.FAILED_PRECONDITION
+                                    ? (hasShards() ? format1 : format2).get()
+                                    : CompletableFuture.failedFuture(failure));
         });
     }
 

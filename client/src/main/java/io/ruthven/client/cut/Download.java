@@ -1,6 +1,5 @@
 package io.ruthven.client.cut;
 
-import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.wire.ErrorCode;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,37 +1,14 @@
 package io.ruthven.client.cut;
 
 import io.ruthven.client.RuthvenClient;
-import io.ruthven.client.Versioned;
-import io.ruthven.protocol.ByteReader;
-import io.ruthven.protocol.EpochMicros;
-import io.ruthven.protocol.command.AdvanceLogTime;
-import io.ruthven.protocol.command.Command;
-import io.ruthven.protocol.command.CreateCut;
-import io.ruthven.protocol.command.CreatePastCut;
-import io.ruthven.protocol.command.Reason;
-import io.ruthven.protocol.command.Result;
-import io.ruthven.protocol.command.Status;
-import io.ruthven.protocol.cut.Cut;
-import io.ruthven.protocol.cut.CutRoot;
-import io.ruthven.protocol.cut.PartPool;
-import io.ruthven.protocol.slice.SliceMap;
-import io.ruthven.protocol.slice.SliceRange;
-import io.ruthven.protocol.slice.Slices;
 import io.ruthven.protocol.wire.ErrorCode;
-import io.ruthven.protocol.wire.Query;
-import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.runtime.Clock;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Runs the timeouts of one {@link CutClient}'s downloads, and chooses their replicas. Thread-safe. */
 final class DownloadScheduler {
@@ -113,5 +90,4 @@ final class DownloadScheduler {
             client.getLoop().schedule(TICK_INTERVAL_NS, () -> checkTimeouts(download));
         }
     }
-
 }

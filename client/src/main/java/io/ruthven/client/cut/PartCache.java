@@ -1,9 +1,9 @@
 package io.ruthven.client.cut;
 
-import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.Bytes;
 import io.ruthven.protocol.cut.CutPart;
 import io.ruthven.protocol.cut.CutPiece;
+import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.cut.PartPool;
 import io.ruthven.protocol.cut.PieceSection;
 import io.ruthven.protocol.slice.PieceHash;

@@ -1,41 +1,24 @@
 package io.ruthven.client.cut;
 
-import io.ruthven.protocol.cut.CutPiece;
-import java.util.stream.IntStream;
-import io.ruthven.protocol.slice.PieceHash;
-import io.ruthven.protocol.wire.Request;
-
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.Versioned;
-import io.ruthven.protocol.ByteReader;
-import io.ruthven.protocol.EpochMicros;
-import io.ruthven.protocol.command.AdvanceLogTime;
-import io.ruthven.protocol.command.Command;
-import io.ruthven.protocol.command.CreateCut;
-import io.ruthven.protocol.command.CreatePastCut;
-import io.ruthven.protocol.command.Reason;
-import io.ruthven.protocol.command.Result;
-import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutPiece;
 import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.cut.PartPool;
+import io.ruthven.protocol.slice.PieceHash;
 import io.ruthven.protocol.slice.SliceMap;
 import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.protocol.slice.Slices;
 import io.ruthven.protocol.wire.ErrorCode;
-import io.ruthven.protocol.wire.Query;
+import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.runtime.Clock;
-import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Internal: downloads cuts of format 2, and the parts of one that a live book lacks. Thread-safe. */
@@ -77,7 +60,8 @@ public final class PieceClient {
             return CompletableFuture.completedFuture(cached.piece());
         }
         return resolveSliceMap(null)
-                .thenCompose(map -> startDownload(position, true, map, List.of(CutRoot.REFERENCE_PIECE), hash, NO_LISTENER))
+                .thenCompose(
+                        map -> startDownload(position, true, map, List.of(CutRoot.REFERENCE_PIECE), hash, NO_LISTENER))
                 .thenApply(verified -> verified.pieces().get(0));
     }
 
@@ -136,20 +120,39 @@ public final class PieceClient {
                 .thenApply(pieces -> pieces.assembleCut(range, cache.getPool()));
     }
 
-    /** Tries the default format first. A replica refuses the format that the position does not have. */
-    private CompletableFuture<Cut> downloadAnyFormat(long position, List<Integer> pieceIndexes, @Nullable PieceHash knownHash, Consumer<DownloadProgress> progressListener) {
-        return resolveSliceMap(slices).thenCompose(map -> {
-            Supplier<CompletableFuture<Cut>> format1 = () -> downloadManifestCut(position, false, KnownParts.NONE);
-            Supplier<CompletableFuture<Cut>> format2 = () -> downloadPieceCut(position, false, map, slices);
-            if (map.getSliceCount() > 1 && slices != null) {
-                return format2.get();
+    private CompletableFuture<VerifiedPieces> startDownload(
+            long position,
+            boolean isNew,
+            SliceMap map,
+            List<Integer> pieceIndexes,
+            @Nullable PieceHash knownHash,
+            Consumer<DownloadProgress> progressListener) {
+        List<Integer> replicaIds = scheduler.orderReplicas(position).stream()
+                .map(CutDownload.Replica::id)
+                .toList();
+        int replicaCount = isNew ? scheduler.countFastFollowers() : 1;
+        List<List<Integer>> rankedIds = map.rankCopies();
+        // A shard server rebuilds nothing, so all copies are asked even for an old cut.
+        PieceDownload.Plan plan = new PieceDownload.Plan(
+                position,
+                map.getSliceCount(),
+                pieceIndexes,
+                knownHash,
+                new SourceSet(replicaIds, replicaCount),
+                pieceIndex -> pieceIndex < CutRoot.FIRST_SLICE_PIECE || !map.isSharded()
+                        ? new SourceSet(replicaIds, replicaCount)
+                        : new SourceSet(
+                                selectKnownCopies(position, pieceIndex - CutRoot.FIRST_SLICE_PIECE, rankedIds),
+                                Slices.COPY_COUNT),
+                scheduler.computeRoundTimeoutNs(isNew),
+                scheduler.getTimeoutNs());
+        PieceDownload download =
+                new PieceDownload(plan, streams.getServers(), cache, clock::getMonotonicNs, progressListener);
+        scheduler.startDownload(download, download::start);
+        return download.getResult().whenComplete((cut, failure) -> {
+            if (failure != null) {
+                sliceMap = null;
             }
-            return (hasShards() ? format2 : format1)
-                    .get()
-                    .exceptionallyCompose(failure ->
-                            RequestFailedException.fromCause(failure).getCode() == ErrorCode.FAILED_PRECONDITION
-                                    ? (hasShards() ? format1 : format2).get()
-                                    : CompletableFuture.failedFuture(failure));
         });
     }
 
@@ -166,5 +169,4 @@ public final class PieceClient {
         }
         return shardIds;
     }
-
 }

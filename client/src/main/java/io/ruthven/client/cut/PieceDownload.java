@@ -1,13 +1,11 @@
 package io.ruthven.client.cut;
 
-import io.ruthven.protocol.slice.PieceHash;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.MalformedDataException;
-import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutPart;
 import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.cut.PieceLayout;
-import io.ruthven.protocol.slice.SliceRange;
+import io.ruthven.protocol.slice.PieceHash;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request.GetCutRoot;
 import io.ruthven.protocol.wire.Request.GetPieceLayout;
@@ -370,7 +368,8 @@ final class PieceDownload implements Download {
     private void completeDownload() {
         reportProgress();
         result.complete(new VerifiedPieces(
-                root, transfers.values().stream().map(PieceTransfer::getVerifiedPiece).toList()));
+                root,
+                transfers.values().stream().map(PieceTransfer::getVerifiedPiece).toList()));
     }
 
     private void fillWindows(ServerLink link) {

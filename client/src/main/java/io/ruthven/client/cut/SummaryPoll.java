@@ -1,28 +1,27 @@
 package io.ruthven.client.cut;
 
-import java.util.ArrayList;
 import io.ruthven.protocol.ByteReader;
-import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
+import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.cut.CutSummary;
-import io.ruthven.protocol.wire.ErrorCode;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.ruthven.protocol.MalformedDataException;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.ruthven.protocol.wire.Request;
-import io.ruthven.protocol.wire.Response;
+import io.ruthven.protocol.cut.CutSummary.Description;
+import io.ruthven.protocol.cut.SnapshotReceipt;
 import io.ruthven.protocol.slice.SliceMap;
 import io.ruthven.protocol.slice.SliceSummary;
-import io.ruthven.protocol.cut.SnapshotReceipt;
-import java.util.stream.Stream;
-import java.util.concurrent.TimeUnit;
-import java.util.TreeMap;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Watermark;
-
-import io.ruthven.protocol.cut.CutSummary.Description;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks servers for the summary of a cut until two distinct voters agree on its description, and two copies of each slice
@@ -53,7 +52,11 @@ final class SummaryPoll implements Download {
 
     /** {@code onOutdatedMap} runs if a shard server lacks a slice that {@code map} assigns to it. */
     SummaryPoll(
-            Request.GetCutSummary request, SliceMap map, List<Integer> voterIds, long timeoutNs, Runnable onOutdatedMap) {
+            Request.GetCutSummary request,
+            SliceMap map,
+            List<Integer> voterIds,
+            long timeoutNs,
+            Runnable onOutdatedMap) {
         this.request = request;
         this.map = map;
         this.voterIds = voterIds;
@@ -72,7 +75,8 @@ final class SummaryPoll implements Download {
     }
 
     /** {@code askedServers} has the replicas first, in order of preference. */
-    synchronized void start(List<CutDownload.Replica> askedServers, CompletableFuture<CutRoot> confirmedRoot, long nowNs) {
+    synchronized void start(
+            List<CutDownload.Replica> askedServers, CompletableFuture<CutRoot> confirmedRoot, long nowNs) {
         servers = askedServers;
         startNs = nowNs;
         roundStartNs = nowNs;
@@ -127,8 +131,9 @@ final class SummaryPoll implements Download {
             CutSummary answer = CutSummary.decode(reader);
             reader.requireEnd();
             answersByServer.put(server.id(), answer);
-            if (streamSlices().anyMatch(slice -> map.getShardIds(slice).contains(server.id())
-                    && !answer.slices().containsKey(slice))) {
+            if (streamSlices()
+                    .anyMatch(slice -> map.getShardIds(slice).contains(server.id())
+                            && !answer.slices().containsKey(slice))) {
                 onOutdatedMap.run();
             }
             checkAgreement();
@@ -171,7 +176,9 @@ final class SummaryPoll implements Download {
     private List<SliceSummary> findRootSlices(CutRoot confirmed, Description description) {
         return confirmed.headerHash().equals(description.headerHash())
                         && confirmed.referenceHash().equals(description.referenceHash())
-                ? streamSlices().map(slice -> confirmed.slices().get(slice).summary()).toList()
+                ? streamSlices()
+                        .map(slice -> confirmed.slices().get(slice).summary())
+                        .toList()
                 : List.of();
     }
 
@@ -186,8 +193,11 @@ final class SummaryPoll implements Download {
         }
         return streamSlices()
                 .flatMap(slice -> {
-                    long rowDigest = description.rowDigests().get(slice - request.slices().first());
-                    List<SliceSummary> candidates = streamAnswers(map.isSharded() ? map.getShardIds(slice) : voterIds, term)
+                    long rowDigest = description
+                            .rowDigests()
+                            .get(slice - request.slices().first());
+                    List<SliceSummary> candidates = streamAnswers(
+                                    map.isSharded() ? map.getShardIds(slice) : voterIds, term)
                             .flatMap(answer -> Stream.ofNullable(answer.slices().get(slice)))
                             .filter(summary -> summary.rowDigest() == rowDigest)
                             .toList();

@@ -1,15 +1,15 @@
 package io.ruthven.client.cut;
 
+import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutPiece;
 import io.ruthven.protocol.cut.CutRoot;
-import io.ruthven.protocol.wire.ErrorCode;
-import java.util.List;
-import io.ruthven.protocol.MalformedDataException;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.ruthven.protocol.cut.PartPool;
 import io.ruthven.protocol.slice.SliceRange;
+import io.ruthven.protocol.wire.ErrorCode;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Internal: pieces of a cut of format 2 that match their confirmed hashes, in file order.

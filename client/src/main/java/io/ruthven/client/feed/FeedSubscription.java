@@ -13,6 +13,7 @@ import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.runtime.EventLoop;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -202,9 +203,15 @@ public final class FeedSubscription implements AutoCloseable {
         sourceId = selectedId;
         observedReceiveMark = opened.getReceiveMark();
         remainingTickCount = MAX_SILENT_TICKS_AT_START;
-        opened.send(
-                new SubscribeToFeed(getWatermark(), request.sliceCount(), request.slices()),
-                response -> onResponse(opened, response));
+        Consumer<Response> handler = response -> onResponse(opened, response);
+        Runnable sender =
+                () -> opened.send(new SubscribeToFeed(getWatermark(), request.sliceCount(), request.slices()), handler);
+        if (getWatermark().position() > 0 && getWatermark().term() == 0) {
+            // A cut does not name its term, so the client's watermark identifies the history instead.
+            client.getBulkConnector().getHistory().verifyConnection(opened, sender, handler);
+        } else {
+            sender.run();
+        }
     }
 
     private void disconnect() {

@@ -115,7 +115,7 @@ public final class HistoryClient {
 
     /** Starts a live book without a listener from {@code cut}, which the caller may then close. */
     public LiveBook startLiveBook(Cut cut) {
-        return LiveBook.start(client, cut, executor, new LiveBook.Listener() {});
+        return LiveBook.start(client, cut, executor, LiveBook.Listener.NONE);
     }
 
     /** Returns a stream of the row changes that {@code subscription} selects. */

@@ -1,15 +1,15 @@
 package io.ruthven.client.snapshot;
 
-import java.util.concurrent.CompletableFuture;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutContents;
 import io.ruthven.protocol.cut.CutHeader;
 import io.ruthven.protocol.cut.CutPart;
-import java.util.List;
 import io.ruthven.protocol.cut.PieceSection;
 import io.ruthven.protocol.cut.RowBatch;
-import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.protocol.cut.SnapshotReceipt;
+import io.ruthven.protocol.slice.SliceRange;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The slices of a live book at the position of a cut, with that cut's reference data. Their summaries equal those of two

@@ -1,22 +1,22 @@
 package io.ruthven.client.snapshot;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import io.ruthven.client.cut.CutFailedException;
 import io.ruthven.protocol.cut.CutPiece;
 import io.ruthven.protocol.cut.CutRoot;
-import io.ruthven.protocol.wire.ErrorCode;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.ruthven.protocol.cut.PartPool;
+import io.ruthven.protocol.cut.SnapshotReceipt;
 import io.ruthven.protocol.slice.PieceHash;
-import io.ruthven.rows.cut.PieceRenderer;
 import io.ruthven.protocol.slice.SlicePiece;
 import io.ruthven.protocol.slice.SliceRange;
-import io.ruthven.rows.slice.SliceSnapshot;
-import io.ruthven.protocol.cut.SnapshotReceipt;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.rows.cut.PieceRenderer;
+import io.ruthven.rows.slice.SliceSnapshot;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Internal: a copy-on-write view of a book's slices at one cut. Its creator holds the first reference. Thread-safe. */
 public final class BookView {
@@ -63,8 +63,7 @@ public final class BookView {
     /** Returns whether the incrementally kept summaries equal those of {@code receipt}, and tells the book if not. */
     boolean verifySummaries(SnapshotReceipt receipt) {
         if (!receipt.watermark().equals(watermark)) {
-            throw new CutFailedException(
-                    watermark.position(),
+            throw new RequestFailedException(
                     ErrorCode.HISTORY_CONFLICT,
                     "the live book has cut " + watermark.position() + " in term " + watermark.term()
                             + ", but the cluster has it in term "
@@ -99,9 +98,11 @@ public final class BookView {
     CompletableFuture<List<CutPiece>> renderSlices(PieceRenderer renderer) {
         retain();
         List<CompletableFuture<CutPiece>> pieces = snapshots.stream()
-                .map(snapshot -> renderer.renderOpenSlice(snapshot).getContents().toCompletableFuture())
+                .map(snapshot ->
+                        renderer.renderOpenSlice(snapshot).getContents().toCompletableFuture())
                 .toList();
-        CompletableFuture<List<CutPiece>> rendered = CompletableFuture.allOf(pieces.toArray(CompletableFuture<?>[]::new))
+        CompletableFuture<List<CutPiece>> rendered = CompletableFuture.allOf(
+                        pieces.toArray(CompletableFuture<?>[]::new))
                 .whenComplete((done, failure) -> release())
                 .thenApply(done -> pieces.stream().map(CompletableFuture::join).toList());
         hashes = rendered.thenApply(BookView::computeHashes);

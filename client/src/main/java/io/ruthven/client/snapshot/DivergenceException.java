@@ -8,6 +8,8 @@ public final class DivergenceException extends RequestFailedException {
     private static final long serialVersionUID = 1;
 
     DivergenceException(long position) {
-        super(ErrorCode.FAILED_PRECONDITION, "the snapshot at position " + position + " differs from the confirmed cut");
+        super(
+                ErrorCode.FAILED_PRECONDITION,
+                "the snapshot at position " + position + " differs from the confirmed cut");
     }
 }

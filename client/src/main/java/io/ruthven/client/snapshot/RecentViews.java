@@ -1,15 +1,15 @@
 package io.ruthven.client.snapshot;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Internal: the views of a book at its newest cuts, and the requests that wait for one. Thread-safe. It completes futures

@@ -1,26 +1,25 @@
 package io.ruthven.client.snapshot;
 
 import io.ruthven.client.cut.AgreedSummary;
-import java.lang.ref.Cleaner;
 import io.ruthven.protocol.cut.CutContents;
 import io.ruthven.protocol.cut.CutHeader;
 import io.ruthven.protocol.cut.CutPart;
 import io.ruthven.protocol.cut.CutPiece;
 import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.cut.CutSection;
-import io.ruthven.rows.section.EntryPart;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.ruthven.protocol.cut.PieceSection;
-import io.ruthven.rows.position.PositionSnapshot;
 import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.slice.SliceRange;
+import io.ruthven.rows.position.PositionSnapshot;
+import io.ruthven.rows.section.EntryPart;
 import io.ruthven.rows.slice.SliceSnapshot;
-
+import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads rows from the pages of a {@link BookView}, of which it owns one reference. */
 final class ViewContents extends CutContents {
@@ -71,7 +70,9 @@ final class ViewContents extends CutContents {
     }
 
     private int countEntries(PieceSection section, int slice) {
-        return listParts(section, slice).stream().mapToInt(CutPart::getEntryCount).sum();
+        return listParts(section, slice).stream()
+                .mapToInt(CutPart::getEntryCount)
+                .sum();
     }
 
     @Override
@@ -125,7 +126,8 @@ final class ViewContents extends CutContents {
     @Override
     public void requireOpen() {
         if (isClosed) {
-            throw new IllegalStateException("the snapshot at position " + summary.header().position() + " is closed");
+            throw new IllegalStateException(
+                    "the snapshot at position " + summary.header().position() + " is closed");
         }
     }
 

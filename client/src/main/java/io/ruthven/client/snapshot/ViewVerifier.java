@@ -1,31 +1,32 @@
 package io.ruthven.client.snapshot;
 
+import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.cut.AgreedSummary;
-import java.util.concurrent.CompletableFuture;
+import io.ruthven.client.cut.PieceClient;
+import io.ruthven.client.cut.VerifiedPieces;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutPiece;
 import io.ruthven.protocol.cut.CutRoot;
-import java.util.concurrent.Executor;
-import java.util.function.Function;
+import io.ruthven.protocol.cut.PartPool;
+import io.ruthven.protocol.cut.SnapshotReceipt;
+import io.ruthven.protocol.slice.SliceRange;
+import io.ruthven.rows.cut.PieceRenderer;
 import java.util.List;
 import java.util.Optional;
-import io.ruthven.protocol.cut.PartPool;
-import io.ruthven.client.cut.PieceClient;
-import io.ruthven.rows.cut.PieceRenderer;
-import io.ruthven.client.RuthvenClient;
-import io.ruthven.protocol.slice.SliceRange;
-import io.ruthven.protocol.cut.SnapshotReceipt;
-import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import io.ruthven.client.cut.VerifiedPieces;
+import java.util.stream.Stream;
 
 /**
  * Internal: turns the views of one book into verified snapshots and cuts. It downloads the slices if there is no view, or
  * if the view differs from the cluster, so its result never depends on the book being right. Thread-safe.
  */
 public final class ViewVerifier {
-    private static final int RENDER_PARALLELISM = Math.min(8, Runtime.getRuntime().availableProcessors());
+    private static final int RENDER_PARALLELISM =
+            Math.min(8, Runtime.getRuntime().availableProcessors());
 
     /** Learns how the book relates to the cuts. */
     public interface Observer {
@@ -43,7 +44,8 @@ public final class ViewVerifier {
     private final PartPool pool = new PartPool(PartPool.DEFAULT_MAX_FREE_BYTES);
     private final PieceRenderer renderer;
 
-    public ViewVerifier(RuthvenClient client, SliceRange slices, RecentViews views, Executor executor, Observer observer) {
+    public ViewVerifier(
+            RuthvenClient client, SliceRange slices, RecentViews views, Executor executor, Observer observer) {
         this.client = client;
         this.slices = slices;
         this.views = views;
@@ -72,8 +74,8 @@ public final class ViewVerifier {
         // The requests overlap the book's way to the marker, and the one for the root comes last.
         CompletableFuture<CutRoot> root = new CompletableFuture<>();
         CompletableFuture<AgreedSummary> summary = getPieces().pollSummary(position, slices, root);
-        CompletableFuture<CutPiece> reference = summary.thenCompose(
-                agreed -> getPieces().downloadReference(position, agreed.receipt().referenceHash()));
+        CompletableFuture<CutPiece> reference = summary.thenCompose(agreed ->
+                getPieces().downloadReference(position, agreed.receipt().referenceHash()));
         var unused = getPieces().downloadPieces(position, List.of()).whenComplete((pieces, failure) -> {
             if (failure == null) {
                 root.complete(pieces.getRoot());
@@ -83,12 +85,13 @@ public final class ViewVerifier {
         });
         return useView(
                 awaited,
-                view -> reference.thenCompose(piece -> view.verifySummaries(summary.join().receipt())
-                        ? CompletableFuture.completedFuture(new BookSnapshot(
-                                new ViewContents(view.retain(), summary.join(), piece),
-                                summary.join().receipt(),
-                                confirmView(view, summary.join().receipt(), root)))
-                        : getPieces().downloadSlices(position, slices).thenCompose(this::wrapCut)),
+                view -> reference.thenCompose(piece ->
+                        view.verifySummaries(summary.join().receipt())
+                                ? CompletableFuture.completedFuture(new BookSnapshot(
+                                        new ViewContents(view.retain(), summary.join(), piece),
+                                        summary.join().receipt(),
+                                        confirmView(view, summary.join().receipt(), root)))
+                                : getPieces().downloadSlices(position, slices).thenCompose(this::wrapCut)),
                 () -> downloadMissedCut(position).thenCompose(this::wrapCut));
     }
 
@@ -97,14 +100,15 @@ public final class ViewVerifier {
             BookView view, SnapshotReceipt receipt, CompletableFuture<CutRoot> root) {
         long position = view.getWatermark().position();
         view.retain();
-        return client.trackCall(root.thenCompose(confirmed -> view.hashSlices(renderer, pool).thenApply(hashes -> {
-                    if (!view.verifyHashes(hashes, confirmed)
-                            || !confirmed.referenceHash().equals(receipt.referenceHash())) {
-                        throw new DivergenceException(position);
-                    }
-                    observer.onVerified(position);
-                    return confirmed.computeChecksum();
-                }))
+        return client.trackCall(root.thenCompose(confirmed -> view.hashSlices(renderer, pool)
+                        .thenApply(hashes -> {
+                            if (!view.verifyHashes(hashes, confirmed)
+                                    || !confirmed.referenceHash().equals(receipt.referenceHash())) {
+                                throw new DivergenceException(position);
+                            }
+                            observer.onVerified(position);
+                            return confirmed.computeChecksum();
+                        }))
                 .whenComplete((checksum, failure) -> view.release()));
     }
 
@@ -126,7 +130,8 @@ public final class ViewVerifier {
         return useView(
                 awaited,
                 view -> view.renderSlices(renderer)
-                        .thenCompose(rendered -> voterPieces.thenCompose(others -> assembleCut(view, others, rendered))),
+                        .thenCompose(
+                                rendered -> voterPieces.thenCompose(others -> assembleCut(view, others, rendered))),
                 () -> downloadMissedCut(position));
     }
 
@@ -136,7 +141,8 @@ public final class ViewVerifier {
             return getPieces().downloadSlices(position, slices);
         }
         observer.onVerified(position);
-        List<CutPiece> all = Stream.concat(others.pieces().stream(), rendered.stream()).toList();
+        List<CutPiece> all =
+                Stream.concat(others.pieces().stream(), rendered.stream()).toList();
         return CompletableFuture.completedFuture(new VerifiedPieces(others.root(), all).assembleCut(slices, pool));
     }
 

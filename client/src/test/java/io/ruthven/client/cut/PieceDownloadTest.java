@@ -247,7 +247,7 @@ class PieceDownloadTest {
                         99,
                         SLICE_COUNT,
                         CutRoot.listPieceIndexes(slices),
- null,
+                        null,
                         new SourceSet(VOTER_IDS, Math.min(2, copyCount)),
                         pieceIndex -> new SourceSet(listCopies(pieceIndex), copyCount),
                         60 * MILLISECOND_NS,

@@ -2,23 +2,13 @@ package io.ruthven.protocol.cut;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.MalformedDataException;
-import io.ruthven.protocol.command.Account;
-import io.ruthven.protocol.command.Attributes;
-import io.ruthven.protocol.command.ExchangeRate;
-import io.ruthven.protocol.command.Instrument;
-import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.slice.SliceRange;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**

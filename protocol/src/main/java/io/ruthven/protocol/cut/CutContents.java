@@ -7,19 +7,13 @@ import io.ruthven.protocol.command.Attributes;
 import io.ruthven.protocol.command.ExchangeRate;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Mark;
-import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.slice.SliceRange;
-import java.io.IOException;
-import java.io.OutputStream;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The reference data, and the accounts and rows of some slices, at the position of a cut: what a {@link Cut} and a live
@@ -87,7 +81,8 @@ public abstract class CutContents implements AutoCloseable {
 
     /** Passes the instruments to {@code consumer} in order, without holding them all in memory. */
     public void forEachInstrument(Consumer<Instrument> consumer) {
-        forEachEntry(PieceSection.INSTRUMENTS, 0, reader -> readInstrument(reader).instrument(), consumer);
+        forEachEntry(
+                PieceSection.INSTRUMENTS, 0, reader -> readInstrument(reader).instrument(), consumer);
     }
 
     /** Returns the instruments with their attributes, of which format 1 has none. */
@@ -182,5 +177,4 @@ public abstract class CutContents implements AutoCloseable {
             throw new IllegalArgumentException("slices " + slices + " are not available: " + describeSlices());
         }
     }
-
 }

@@ -1,12 +1,12 @@
 package io.ruthven.protocol.cut;
 
 import io.ruthven.protocol.ByteWriter;
-import java.util.List;
-import java.util.Objects;
-import io.ruthven.protocol.slice.PieceHash;
 import io.ruthven.protocol.Sha256;
+import io.ruthven.protocol.slice.PieceHash;
 import io.ruthven.protocol.slice.SlicePiece;
 import io.ruthven.protocol.slice.SliceSummary;
+import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;

@@ -1,16 +1,16 @@
 package io.ruthven.protocol.cut;
 
-import java.util.ArrayList;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
-import java.util.List;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.slice.PieceHash;
 import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.protocol.slice.SliceSummary;
 import io.ruthven.protocol.slice.Slices;
-import java.util.UUID;
 import io.ruthven.protocol.wire.Watermark;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
 
 /**
  * Identifies the snapshot of one worker to a reducer; see {@link SnapshotCoverage}.

@@ -4,6 +4,7 @@ import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.handshake.HandshakeMessage;
+import io.ruthven.protocol.slice.PieceHash;
 import io.ruthven.protocol.wire.Request.Bootstrap;
 import io.ruthven.protocol.wire.Request.FetchFile;
 import io.ruthven.protocol.wire.Request.ForceQuorum;
@@ -67,6 +68,11 @@ public record Frame(long requestId, Message message) {
                 Request.SubscribeToFeed.class,
                 in -> new Request.SubscribeToFeed(
                         Watermark.decode(in), readCount(in), in.readList(ByteReader::readUnsignedByte))),
+        new Type(43, Request.GetCutSummary.class, Request.GetCutSummary::decode),
+        new Type(
+                44,
+                Request.GetChangedLayout.class,
+                in -> new Request.GetChangedLayout(Watermark.decode(in), readCount(in), PieceHash.decode(in))),
         new Type(9, ListFiles.class, in -> new ListFiles(in.readVarLong())),
         new Type(10, FetchFile.class, in -> new FetchFile(in.readString(), in.readVarLong(), readCount(in))),
         new Type(67, Data.class, Frame::readData),

@@ -1,6 +1,11 @@
 package io.ruthven.protocol.wire;
 
+import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.slice.PieceHash;
+import io.ruthven.protocol.slice.SliceRange;
+import io.ruthven.protocol.slice.Slices;
 import java.util.List;
 import java.util.UUID;
 
@@ -164,6 +169,38 @@ public sealed interface Request extends Message {
         public void encodeFields(ByteWriter writer) {
             cut.encode(writer);
             writer.writeVarLong(pieceIndex);
+        }
+    }
+
+    /** Answered once the piece is rendered: by {@link Response.Done} if it has {@code knownHash}, else like {@link GetPieceLayout}. */
+    record GetChangedLayout(Watermark cut, int pieceIndex, PieceHash knownHash) implements Request {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            cut.encode(writer);
+            knownHash.encode(writer.writeVarLong(pieceIndex));
+        }
+    }
+
+    /** Answered by {@link Response.Data} that holds a {@code CutSummary}, once the server has reached the cut. */
+    record GetCutSummary(long position, int sliceCount, SliceRange slices) implements Request {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            writer.writeVarLong(position)
+                    .writeVarLong(sliceCount)
+                    .writeByte(slices.first())
+                    .writeByte(slices.last());
+        }
+
+        static GetCutSummary decode(ByteReader reader) {
+            long position = reader.readVarLong();
+            int sliceCount = reader.readVarInt(Slices.BUCKET_COUNT);
+            int first = reader.readUnsignedByte();
+            int last = reader.readUnsignedByte();
+            if (!Slices.isValidCount(sliceCount) || first > last || last >= sliceCount) {
+                throw new MalformedDataException(
+                        "a cut of " + sliceCount + " slices has no slices " + first + "-" + last);
+            }
+            return new GetCutSummary(position, sliceCount, new SliceRange(first, last));
         }
     }
 

@@ -1,6 +1,5 @@
 package io.ruthven.rows.cut;
 
-import io.ruthven.protocol.slice.Slices;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.Instrument;
@@ -9,6 +8,7 @@ import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.cut.CutHeader;
 import io.ruthven.protocol.cut.CutSection;
 import io.ruthven.protocol.cut.SplitEntry;
+import io.ruthven.protocol.slice.Slices;
 import io.ruthven.rows.position.PositionSnapshot;
 import java.util.Collection;
 import java.util.List;
@@ -39,7 +39,7 @@ public record CutSource(
         CompletionStage<PositionSnapshot> positions,
         Supplier<List<SplitEntry>> splits,
         boolean isSharded,
- long[] bucketDigests) {
+        long[] bucketDigests) {
     private static final MarksVersion NO_MARKS = MarksVersion.ofChunks("", List.of(), List.of());
 
     /** Creates the source of an unsharded cut without splits and digests. */
@@ -51,7 +51,17 @@ public record CutSource(
             Collection<Account> accounts,
             @Nullable MarksVersion marks,
             CompletionStage<PositionSnapshot> positions) {
-        this(info, previousEndOfDayPosition, sources, instruments, accounts, marks, positions, List::of, false, new long[Slices.BUCKET_COUNT]);
+        this(
+                info,
+                previousEndOfDayPosition,
+                sources,
+                instruments,
+                accounts,
+                marks,
+                positions,
+                List::of,
+                false,
+                new long[Slices.BUCKET_COUNT]);
     }
 
     MarksVersion getMarksOrEmpty() {

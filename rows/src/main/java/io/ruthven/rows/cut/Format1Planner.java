@@ -65,6 +65,6 @@ final class Format1Planner {
                 List.of(piece),
                 manifest.thenApply(RenderResult.WholeCut::ofManifest),
                 () -> manifest.thenCombine(piece.getContents(), (done, all) -> new Cut(done, all.parts(), null)),
- null);
+                null);
     }
 }

@@ -55,17 +55,25 @@ final class Format2Planner {
 
         if (source.isSharded()) {
             rows.close();
-            return describeShardedCut(header, headerPiece, referencePiece, markSection.getByteCount(), source.bucketDigests());
+            return describeShardedCut(
+                    header, headerPiece, referencePiece, markSection.getByteCount(), source.bucketDigests());
         }
         IdSection accounts = sections.encodeAccounts(source.accounts());
         RenderedPiece slicePiece = renderer.planRows(job, job.addParts(accounts), rows, expediter);
         return describeWholeCut(
-                header, List.of(headerPiece, referencePiece, slicePiece), rows.getSummary(accounts.getAccountDigest()), source.bucketDigests());
+                header,
+                List.of(headerPiece, referencePiece, slicePiece),
+                rows.getSummary(accounts.getAccountDigest()),
+                source.bucketDigests());
     }
 
     /** Cuts share nearly all of their instruments, so only the marks count as a cut's memory. */
     private static RenderedCut describeShardedCut(
-            CutHeader header, RenderedPiece headerPiece, RenderedPiece referencePiece, long markBytes, long[] bucketDigests) {
+            CutHeader header,
+            RenderedPiece headerPiece,
+            RenderedPiece referencePiece,
+            long markBytes,
+            long[] bucketDigests) {
         return new RenderedCut(
                 CutRoot.FORMAT_VERSION,
                 header,
@@ -78,10 +86,11 @@ final class Format2Planner {
                                         new RenderResult.VoterPieces(headerHash, referenceHash, markBytes)),
                 () -> CompletableFuture.failedFuture(
                         new IllegalStateException("the rows of cut " + header.position() + " are on shard servers")),
- new RenderedCut.Digests(bucketDigests, null));
+                new RenderedCut.Digests(bucketDigests, null));
     }
 
-    private static RenderedCut describeWholeCut(CutHeader header, List<RenderedPiece> pieces, SliceSummary summary, long[] bucketDigests) {
+    private static RenderedCut describeWholeCut(
+            CutHeader header, List<RenderedPiece> pieces, SliceSummary summary, long[] bucketDigests) {
         CompletionStage<List<CutPiece>> contents = RenderJob.joinAll(pieces.stream()
                 .map(piece -> piece.getContents().toCompletableFuture())
                 .toList());
@@ -96,7 +105,7 @@ final class Format2Planner {
                 pieces,
                 root.thenCombine(contents, (done, all) -> RenderResult.WholeCut.ofRoot(done, countBytes(all))),
                 () -> root.thenCombine(contents, (done, all) -> new Cut(done, SliceRange.ofAll(1), all, null)),
- new RenderedCut.Digests(bucketDigests, summary));
+                new RenderedCut.Digests(bucketDigests, summary));
     }
 
     private static long countBytes(List<CutPiece> pieces) {

@@ -1,21 +1,21 @@
 package io.ruthven.rows.cut;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.IntStream;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.Objects;
-import io.ruthven.protocol.slice.RowDigest;
-import io.ruthven.protocol.slice.SliceSummary;
-import io.ruthven.protocol.slice.SliceRange;
-import io.ruthven.protocol.cut.CutRoot;
-import io.ruthven.protocol.cut.CutSummary;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutHeader;
+import io.ruthven.protocol.cut.CutRoot;
+import io.ruthven.protocol.cut.CutSummary;
+import io.ruthven.protocol.slice.RowDigest;
+import io.ruthven.protocol.slice.SliceRange;
+import io.ruthven.protocol.slice.SliceSummary;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A voter's share of a cut, rendering or rendered. The receiver holds one reference to each piece. Thread-safe. */
 public final class RenderedCut {
@@ -35,8 +35,8 @@ public final class RenderedCut {
             List<RenderedPiece> pieces,
             CompletionStage<RenderResult> result,
             Supplier<CompletionStage<Cut>> assembler,
- @Nullable Digests digests) {
- this.digests = digests;
+            @Nullable Digests digests) {
+        this.digests = digests;
         this.formatVersion = formatVersion;
         this.header = header;
         this.pieces = pieces;
@@ -75,7 +75,9 @@ public final class RenderedCut {
                 .thenCombine(
                         pieces.get(CutRoot.REFERENCE_PIECE).getHash(),
                         (headerHash, referenceHash) -> new CutSummary(
-                                term, new CutSummary.Description(header, headerHash, referenceHash, rowDigests), summaries));
+                                term,
+                                new CutSummary.Description(header, headerHash, referenceHash, rowDigests),
+                                summaries));
     }
 
     /** Returns the whole cut, which is valid until {@link #release}. Fails for a sharded cut. */

@@ -191,7 +191,8 @@ class Format2RenderTest {
                 MarksVersion.of("close", marks, RATES),
                 store.takeSnapshot(),
                 () -> SPLITS,
-                isSharded);
+                isSharded,
+                new long[256]);
     }
 
     private static <T> T join(CompletionStage<T> stage) {

@@ -1,12 +1,12 @@
 package io.ruthven.server.cut;
 
-import io.ruthven.protocol.cut.CutSummary;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.cut.CutHeader;
 import io.ruthven.protocol.cut.CutManifest;
 import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.cut.CutSection;
+import io.ruthven.protocol.cut.CutSummary;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.RequestFailedException;
@@ -68,10 +68,12 @@ final class CutRequests {
     private void sendSummary(Request.GetCutSummary request, Responder responder) {
         CompletionStage<Long> term = CompletableFuture.completedFuture(new Watermark(request.position(), 0))
                 .thenComposeAsync(host::awaitWatermark, sequencer);
-        CompletionStage<CutSummary> summary = this.<RenderedCut>requestStage(request.position(), cached -> cached.rendered)
+        CompletionStage<CutSummary> summary = this.<RenderedCut>requestStage(
+                        request.position(), cached -> cached.rendered)
                 .thenCompose(cut -> {
                     checkFormat(request.position(), cut.getFormatVersion(), CutRoot.FORMAT_VERSION);
-                    return term.thenCompose(found -> cut.summarizeSlices(found, request.sliceCount(), request.slices()));
+                    return term.thenCompose(
+                            found -> cut.summarizeSlices(found, request.sliceCount(), request.slices()));
                 });
         PieceService.awaitStage(summary, responder, found -> PieceService.sendEncoded(found::encode, responder));
     }

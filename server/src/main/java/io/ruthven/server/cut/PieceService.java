@@ -1,8 +1,8 @@
 package io.ruthven.server.cut;
 
-import io.ruthven.protocol.wire.Request.GetChangedLayout;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Request.GetChangedLayout;
 import io.ruthven.protocol.wire.Request.GetPieceLayout;
 import io.ruthven.protocol.wire.Request.GetPiecePart;
 import io.ruthven.protocol.wire.RequestFailedException;

@@ -33,10 +33,13 @@ public final class AccessRules {
         if (request instanceof Request.GetCutPart
                 || request instanceof Request.GetCutManifest
                 || request instanceof Request.GetPieceLayout
-                || request instanceof Request.GetPiecePart) {
+                || request instanceof Request.GetChangedLayout
+                || request instanceof Request.GetCutSummary) {
             return role == Role.READER;
         }
-        if (request instanceof Request.SubscribeToFeed || request instanceof Request.GetCutRoot) {
+        if (request instanceof Request.SubscribeToFeed
+                || request instanceof Request.GetCutRoot
+                || request instanceof Request.GetPiecePart) {
             return role == Role.READER || role == Role.SHARD;
         }
         if (request instanceof Request.SubscribeToLog

@@ -391,7 +391,17 @@ class CutServiceTest {
         for (int instrumentId = 1; instrumentId <= rowCount; instrumentId++) {
             store.addDelta(1, instrumentId, 1, info.position(), 0, instrumentId);
         }
-        return new CutSource(info, 0, List.of(), List.of(), List.of(), null, store.takeSnapshot(), List::of, isSharded);
+        return new CutSource(
+                info,
+                0,
+                List.of(),
+                List.of(),
+                List.of(),
+                null,
+                store.takeSnapshot(),
+                List::of,
+                isSharded,
+                new long[256]);
     }
 
     private final class ManualClockPlatform implements Platform, Clock {
@@ -473,9 +483,9 @@ class CutServiceTest {
         }
 
         @Override
-        public CompletionStage<Void> awaitWatermark(Watermark watermark) {
-            return watermark.term() == TERM
-                    ? CompletableFuture.completedFuture(null)
+        public CompletionStage<Long> awaitWatermark(Watermark watermark) {
+            return watermark.term() == TERM || watermark.term() == 0
+                    ? CompletableFuture.completedFuture((long) TERM)
                     : CompletableFuture.failedFuture(new RequestFailedException(ErrorCode.HISTORY_CONFLICT, "term"));
         }
 

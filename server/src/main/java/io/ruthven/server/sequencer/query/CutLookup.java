@@ -51,8 +51,10 @@ public record CutLookup(
     }
 
     @Override
-    public CompletionStage<Void> awaitWatermark(Watermark watermark) {
-        return queryState(new ReadBarrier(watermark, false), applied -> applied.complete(null));
+    public CompletionStage<Long> awaitWatermark(Watermark watermark) {
+        return queryState(
+                new ReadBarrier(watermark, false),
+                applied -> applied.complete(applier.getState().getLog().getTermAt(watermark.position())));
     }
 
     @Override
