@@ -23,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Internal: downloads cuts of format 2, and the parts of one that a live book lacks. Thread-safe. */
 public final class PieceClient {
-    private static final Consumer<DownloadProgress> NO_LISTENER = progress -> {};
-
     private final RuthvenClient client;
     private final Clock clock;
     private final ServerStreams streams;
@@ -44,13 +42,13 @@ public final class PieceClient {
 
     /** Downloads {@code slices} of a recent cut. */
     public CompletableFuture<Cut> downloadSlices(long position, SliceRange slices) {
-        return resolveSliceMap(slices).thenCompose(map -> downloadCut(position, true, map, slices, NO_LISTENER));
+        return resolveSliceMap(slices).thenCompose(map -> downloadCut(position, true, map, slices, progress -> {}));
     }
 
     /** Downloads the confirmed root of a recent cut, and the pieces with {@code pieceIndexes}. */
     public CompletableFuture<VerifiedPieces> downloadPieces(long position, List<Integer> pieceIndexes) {
         return resolveSliceMap(null)
-                .thenCompose(map -> startDownload(position, true, map, pieceIndexes, null, NO_LISTENER));
+                .thenCompose(map -> startDownload(position, true, map, pieceIndexes, null, progress -> {}));
     }
 
     /** Yields the reference piece of a recent cut, given its hash. It sends no request if the last download had it. */
@@ -60,8 +58,8 @@ public final class PieceClient {
             return CompletableFuture.completedFuture(cached.piece());
         }
         return resolveSliceMap(null)
-                .thenCompose(
-                        map -> startDownload(position, true, map, List.of(CutRoot.REFERENCE_PIECE), hash, NO_LISTENER))
+                .thenCompose(map ->
+                        startDownload(position, true, map, List.of(CutRoot.REFERENCE_PIECE), hash, progress -> {}))
                 .thenApply(verified -> verified.pieces().get(0));
     }
 

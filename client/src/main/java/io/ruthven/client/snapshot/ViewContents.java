@@ -87,7 +87,7 @@ final class ViewContents extends CutContents {
 
     @Override
     public int getSliceChunkCount(int slice) {
-        return CutSection.ROWS.countParts(Math.toIntExact(getSlice(slice).rows().getRowCount()));
+        return CutSection.ROWS.countParts(getSlice(slice).rows().getRowCount());
     }
 
     @Override
@@ -100,7 +100,7 @@ final class ViewContents extends CutContents {
             rows.clear();
             source.copyRows(
                     CutSection.ROWS.getFirstEntry(chunkIndex),
-                    CutSection.ROWS.countEntries(chunkIndex, Math.toIntExact(source.getRowCount())),
+                    CutSection.ROWS.countEntries(chunkIndex, source.getRowCount()),
                     rows);
         } finally {
             view.release();

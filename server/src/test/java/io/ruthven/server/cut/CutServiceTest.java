@@ -485,7 +485,7 @@ class CutServiceTest {
         @Override
         public CompletionStage<Long> awaitWatermark(Watermark watermark) {
             return watermark.term() == TERM || watermark.term() == 0
-                    ? CompletableFuture.completedFuture((long) TERM)
+                    ? CompletableFuture.completedFuture(TERM)
                     : CompletableFuture.failedFuture(new RequestFailedException(ErrorCode.HISTORY_CONFLICT, "term"));
         }
 
