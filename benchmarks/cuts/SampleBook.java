@@ -28,7 +28,7 @@ import java.util.concurrent.Executor;
 final class SampleBook {
     private static final int ROW_COUNT = 2_000_000;
 
-    private final Book book = new Book(1, new Book.Size(ROW_COUNT, 40_000, 12_000), 0);
+    private final Book book = new Book(1, new Book.Size(ROW_COUNT, 40_000, 12_000));
     private final List<Instrument> instruments = new ArrayList<>();
     private final MarksVersion marks;
 

@@ -34,7 +34,7 @@ final class SliceBenchmark {
     private final PieceRenderer renderer = new PieceRenderer(Runnable::run, 1, new PartPool(Long.MAX_VALUE), () -> {});
 
     private SliceBenchmark(int rowCount, int sliceCount) {
-        book = new Book(1, new Book.Size(rowCount, rowCount / 10, 1_000_000), 0);
+        book = new Book(1, new Book.Size(rowCount, rowCount / 10, 1_000_000));
         PagePool pages = new PagePool();
         slices = Stream.generate(() -> new Slice(pages)).limit(sliceCount).toArray(Slice[]::new);
     }

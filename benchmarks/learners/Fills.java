@@ -31,7 +31,7 @@ public final class Fills {
                         arguments[2],
                         "--duration",
                         "PT" + arguments[3] + "S")
-                .createSettings(0, Duration.ZERO, ClientSettings.DEFAULT.timeout());
+                .createSettings(Duration.ZERO, ClientSettings.DEFAULT.timeout());
         HeapTuning.startThreads(PRETOUCH_BYTES);
         try (RuthvenTarget target =
                         new RuthvenTarget(RuthvenClient.connect(Path.of(arguments[0])), null, Consumers.SINGLE);

@@ -1,5 +1,7 @@
 package io.ruthven.cli.bench;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.ruthven.cli.framework.ClientOptions;
 import io.ruthven.cli.framework.UsageException;
 import io.ruthven.cli.local.LocalCluster;
@@ -21,6 +23,8 @@ import io.ruthven.loadgen.traffic.Traffic;
 import io.ruthven.loadgen.workload.AmendmentMix;
 import io.ruthven.loadgen.workload.IdFormat;
 import io.ruthven.loadgen.workload.KeyPattern;
+import io.ruthven.loadgen.workload.Partition;
+import io.ruthven.protocol.slice.SliceRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,13 +66,13 @@ public final class BenchCommand extends BenchmarkCommand {
             names = "--workers",
             paramLabel = "W",
             description = "Consumers in this process that divide the slices of a sharded cluster (default: 1).")
-    private int workerCount = 1;
+    private @Nullable Integer workerCount;
 
     @Option(
             names = "--amendments",
             paramLabel = "PERCENT",
             description = "The share of cancels and corrections in --rate, up to 33 (default: 0).")
-    private int amendmentPercent;
+    private @Nullable Integer amendmentPercent;
 
     @Option(
             names = "--amended-fills",
@@ -82,8 +86,9 @@ public final class BenchCommand extends BenchmarkCommand {
     @Override
     protected BenchmarkResults runBenchmark() throws IOException {
         checkOptions();
+        Partition partition = new Partition(partitionNumber - 1, partitionCount);
         JobSettings settings =
-                jobOptions.createSettings(partitionNumber - 1, Duration.ZERO, clientOptions.getTimeout());
+                jobOptions.createSettings(partition, getRowShare(partition), Duration.ZERO, clientOptions.getTimeout());
         checkAmendments(settings);
         pretouchHeap(settings);
         if (clientOptions.hasConfigFile()) {
@@ -114,12 +119,32 @@ public final class BenchCommand extends BenchmarkCommand {
         }
     }
 
-    private void checkAmendments(JobSettings settings) {
-        if (amendmentPercent < 0 || amendmentPercent > AmendmentMix.MAX_PERCENT) {
-            throw new UsageException(
-                    "--amendments is %d; expected 0 to %d".formatted(amendmentPercent, AmendmentMix.MAX_PERCENT));
+    /** On a sharded cluster a partition has the accounts of its own slices, so its share follows their number. */
+    private double getRowShare(Partition partition) throws IOException {
+        if (partitionCount == 1 || clientOptions.loadConfig().getShards().isEmpty()) {
+            return 1.0 / partitionCount;
         }
-        if (amendmentPercent > 0 && (settings.traffic() == Traffic.BURSTY || settings.idFormat() == IdFormat.MIXED)) {
+        int sliceCount = clientOptions.loadConfig().getSliceCount();
+        if (partitionCount > sliceCount) {
+            throw new UsageException(
+                    "--partitions is %d; expected at most the %d slices".formatted(partitionCount, sliceCount));
+        }
+        return (double) SliceRange.ofWorker(partition.index(), partitionCount, sliceCount)
+                        .getCount()
+                / sliceCount;
+    }
+
+    private int getAmendmentPercent() {
+        return requireNonNullElse(amendmentPercent, jobOptions.getProfile().amendmentPercent);
+    }
+
+    private void checkAmendments(JobSettings settings) {
+        int percent = getAmendmentPercent();
+        if (percent < 0 || percent > AmendmentMix.MAX_PERCENT) {
+            throw new UsageException(
+                    "--amendments is %d; expected 0 to %d".formatted(percent, AmendmentMix.MAX_PERCENT));
+        }
+        if (percent > 0 && (settings.traffic() == Traffic.BURSTY || settings.idFormat() == IdFormat.MIXED)) {
             throw new UsageException("--amendments excludes --traffic bursty and --ids mixed");
         }
     }
@@ -141,9 +166,8 @@ public final class BenchCommand extends BenchmarkCommand {
             throw new UsageException(option + " requires a cluster that 'ruthven local start' started on this machine");
         }
 
-        Consumers consumers = new Consumers(partitionNumber - 1, partitionCount, workerCount, settings.cutInterval());
-        checkConsumers(
-                consumers, clientOptions.hasConfigFile() ? clientOptions.loadConfig() : ClusterConfig.load(configFile));
+        Consumers consumers = createConsumers(
+                settings, clientOptions.hasConfigFile() ? clientOptions.loadConfig() : ClusterConfig.load(configFile));
 
         BenchmarkResults machine = ReportOptions.measureMachine(
                 cluster == null ? jobOptions.getParentDirectory() : configFile.resolveSibling("."));
@@ -154,7 +178,7 @@ public final class BenchCommand extends BenchmarkCommand {
         LocalClusterReplicas replicas = cluster == null ? null : new LocalClusterReplicas(cluster);
         try (RuthvenTarget target = new RuthvenTarget(client, replicas, consumers);
                 MainJob job = new MainJob(
-                        target, settings, new AmendmentMix(amendmentPercent, originalAge), this::printMessage)) {
+                        target, settings, new AmendmentMix(getAmendmentPercent(), originalAge), this::printMessage)) {
             loadData(job, target);
             if (usesLiveBook) {
                 target.startLiveBook();
@@ -165,15 +189,18 @@ public final class BenchCommand extends BenchmarkCommand {
         }
     }
 
-    private void checkConsumers(Consumers consumers, ClusterConfig config) {
+    private Consumers createConsumers(JobSettings settings, ClusterConfig config) {
         boolean isSharded = !config.getShards().isEmpty();
         int maxWorkerCount = isSharded ? config.getSliceCount() / partitionCount : 1;
-        if (workerCount < 1 || workerCount > maxWorkerCount) {
+        int ownWorkerCount = requireNonNullElse(
+                workerCount,
+                Math.max(1, Math.min(maxWorkerCount, jobOptions.getProfile().workerCount / partitionCount)));
+        if (ownWorkerCount < 1 || ownWorkerCount > maxWorkerCount) {
             throw new UsageException(
                     "--workers is %d; expected 1 to %d, because each needs a slice of a sharded cluster"
-                            .formatted(workerCount, maxWorkerCount));
+                            .formatted(ownWorkerCount, maxWorkerCount));
         }
-        if (isSharded && partitionCount > 1 && consumers.sharedCutInterval().toMillis() == 0) {
+        if (isSharded && partitionCount > 1 && settings.cutInterval().toMillis() == 0) {
             throw new UsageException(
                     "the partitions of a sharded cluster share their cuts; give each the same --cut-interval above 0");
         }
@@ -181,13 +208,14 @@ public final class BenchCommand extends BenchmarkCommand {
             throw new UsageException((usesLiveBook ? "--live-book" : "--scenario " + jobOptions.getScenario())
                     + " is not supported on a sharded cluster");
         }
+        return new Consumers(settings.partition(), ownWorkerCount, settings.cutInterval());
     }
 
     private void loadData(MainJob job, RuthvenTarget target) {
+        target.getLoader().requireEmptyCluster(job.getGenerator().getBook(), job.getSettings());
         job.loadBook();
-        int rowCount = job.getSettings().bookSize().rowCount();
-        job.getSupervisor()
-                .waitUntil("the opening balances of all partitions", () -> target.areAllPartitionsLoaded(rowCount));
+        job.skipToPosition(
+                target.getLoader().awaitAllPartitions(job.getSettings().bookSize()));
         if (jobOptions.getFillCount() > 0 && !jobOptions.getScenario().isRetentionScenario()) {
             printMessage("Sending %,d fills at full speed".formatted(jobOptions.getFillCount()));
             job.sendAtFullSpeed(job.getGateways(), jobOptions.getFillCount());
@@ -197,7 +225,11 @@ public final class BenchCommand extends BenchmarkCommand {
     private BenchmarkResults runScenario(MainJob job, RuthvenTarget target, Path configFile) throws IOException {
         IdFormat idFormat = job.getSettings().idFormat();
         return switch (jobOptions.getScenario()) {
-            case MAIN -> LatencyScenarios.runMainJob(job, jobOptions.getFault());
+            case MAIN ->
+                jobOptions.getProfile() == Profile.CLEARING
+                                && jobOptions.getFault().isEmpty()
+                        ? LatencyScenarios.runMainJobWithBurst(job)
+                        : LatencyScenarios.runMainJob(job, jobOptions.getFault());
             case MAX_RATE -> ThroughputScenarios.searchHighestRate(job);
             case OVERLOAD -> ThroughputScenarios.runOverload(job);
             case ONE_AT_A_TIME -> LatencyScenarios.runOneAtATime(job);

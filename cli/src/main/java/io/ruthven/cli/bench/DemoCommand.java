@@ -13,6 +13,7 @@ import io.ruthven.loadgen.scenario.LatencyScenarios;
 import io.ruthven.loadgen.traffic.Traffic;
 import io.ruthven.loadgen.workload.Book;
 import io.ruthven.loadgen.workload.IdFormat;
+import io.ruthven.loadgen.workload.Partition;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
@@ -60,7 +61,7 @@ public final class DemoCommand extends BenchmarkCommand {
         return new JobSettings(
                 ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE),
                 new Book.Size(2_000_000 / divisor, 40_000 / divisor, 12_000 / divisor),
-                /* partitionIndex= */ 0,
+                Partition.SINGLE,
                 gatewayCount,
                 /* fillsPerSecond= */ 250_000 / divisor,
                 Traffic.STEADY,

@@ -8,6 +8,7 @@ import io.ruthven.loadgen.scenario.Fault;
 import io.ruthven.loadgen.traffic.Traffic;
 import io.ruthven.loadgen.workload.Book;
 import io.ruthven.loadgen.workload.IdFormat;
+import io.ruthven.loadgen.workload.Partition;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
@@ -17,13 +18,25 @@ import picocli.CommandLine.Option;
 
 /** The options that define the load; a picocli mixin that the peer's benchmark shares. */
 public final class JobOptions {
-    private static final int ROWS_PER_ACCOUNT = 50;
+    @Option(
+            names = "--profile",
+            paramLabel = "firm|clearing",
+            description =
+                    "The defaults of the other options. Clearing has 500 million rows, 1 million fills/s from 1,000"
+                            + " gateways and 100 workers, which the partitions divide (default: firm).")
+    private Profile profile = Profile.FIRM;
+
+    @Option(
+            names = "--scale",
+            paramLabel = "F",
+            description = "A factor for the profile's rows, accounts and instruments (default: 1).")
+    private double scale = 1;
 
     @Option(names = "--scenario", paramLabel = "NAME", description = "One of ${COMPLETION-CANDIDATES} (default: main).")
     private Scenario scenario = Scenario.MAIN;
 
     @Option(names = "--rate", paramLabel = "N", description = "Fills per second over all gateways (default: 250000).")
-    private long rate = 250_000;
+    private @Nullable Long rate;
 
     @Option(
             names = "--duration",
@@ -38,27 +51,28 @@ public final class JobOptions {
     private @Nullable Duration warmUp;
 
     @Option(names = "--rows", paramLabel = "N", description = "Rows with an opening balance (default: 2000000).")
-    private int rowCount = 2_000_000;
+    private @Nullable Integer rowCount;
 
     @Option(names = "--accounts", paramLabel = "N", description = "Accounts (default: one per 50 rows).")
     private @Nullable Integer accountCount;
 
     @Option(names = "--instruments", paramLabel = "N", description = "Instruments (default: 12000).")
-    private int instrumentCount = 12_000;
+    private @Nullable Integer instrumentCount;
 
     @Option(names = "--gateways", paramLabel = "N", description = "Gateways, each with its own client (default: 30).")
-    private int gatewayCount = 30;
+    private @Nullable Integer gatewayCount;
 
     @Option(
             names = "--cut-interval",
             paramLabel = "DURATION",
             description = "The time between cuts; 0 takes only one, after the end (default: 3s).")
-    private Duration cutInterval = Duration.ofSeconds(3);
+    private @Nullable Duration cutInterval;
 
     @Option(
             names = "--ids",
             paramLabel = "FORMAT",
-            description = "Fill IDs: uuid, counter, long, colliding or mixed (default: uuid; mixed if bursty).")
+            description =
+                    "Fill IDs: uuid, counter, long, colliding, mixed or multi-source (default: uuid; mixed if bursty).")
     private @Nullable IdFormat idFormat;
 
     @Option(
@@ -66,7 +80,7 @@ public final class JobOptions {
             paramLabel = "steady|bursty|skewed",
             description = "Bursty adds bursts of ten times the rate, and copies of half the fills. Skewed lets ten"
                     + " gateways send 40%% (default: steady).")
-    private Traffic traffic = Traffic.STEADY;
+    private @Nullable Traffic traffic;
 
     @Option(names = "--seed", paramLabel = "S", description = "Selects the book and the fills (default: random).")
     private @Nullable Long seed;
@@ -104,7 +118,15 @@ public final class JobOptions {
             description = "The parent of the temporary cluster's directory (default: TMPDIR).")
     private Path parentDirectory = TemporaryDirectory.getDefaultParent();
 
-    public JobSettings createSettings(int partitionIndex, Duration defaultSendInterval, Duration timeout) {
+    public JobSettings createSettings(Duration defaultSendInterval, Duration timeout) {
+        return createSettings(Partition.SINGLE, 1, defaultSendInterval, timeout);
+    }
+
+    /** {@code rowShare} is the fraction of a divided profile's rows that {@code partition} has. */
+    JobSettings createSettings(Partition partition, double rowShare, Duration defaultSendInterval, Duration timeout) {
+        if (!(scale > 0 && scale <= 1)) {
+            throw new UsageException("--scale is " + scale + "; expected above 0 and at most 1");
+        }
         if (fault != null && scenario != Scenario.MAIN) {
             throw new UsageException("--fault applies to the main job only, not to --scenario " + scenario);
         }
@@ -112,24 +134,31 @@ public final class JobOptions {
             throw new UsageException("--fills is " + getFillCount() + "; expected 0 or more");
         }
         Duration measured = requireNonNullElse(duration, scenario.getDefaultDuration());
+        int ownRowCount = requireNonNullElse(
+                rowCount, (int) Math.round(profile.rowCount * scale * (profile.isDivided() ? rowShare : 1)));
+        int ownGatewayCount =
+                requireNonNullElse(gatewayCount, profile.gatewayCount / (profile.isDivided() ? partition.count() : 1));
+        double rateShare = profile.isDivided() ? getTraffic().getPartitionShare(partition, ownGatewayCount) : 1;
+        long ownRate = requireNonNullElse(rate, Math.round(profile.rate * rateShare));
         try {
             return new JobSettings(
                     requireNonNullElse(seed, ThreadLocalRandom.current().nextLong(Integer.MAX_VALUE)),
                     new Book.Size(
-                            rowCount,
-                            requireNonNullElse(accountCount, Math.max(1, rowCount / ROWS_PER_ACCOUNT)),
-                            instrumentCount),
-                    partitionIndex,
-                    gatewayCount,
-                    rate,
-                    traffic,
-                    requireNonNullElse(idFormat, traffic == Traffic.BURSTY ? IdFormat.MIXED : IdFormat.UUID),
+                            ownRowCount,
+                            requireNonNullElse(accountCount, Math.max(1, ownRowCount / profile.rowsPerAccount)),
+                            requireNonNullElse(instrumentCount, (int) Math.round(profile.instrumentCount * scale)),
+                            profile.shape),
+                    partition,
+                    ownGatewayCount,
+                    ownRate,
+                    getTraffic(),
+                    requireNonNullElse(idFormat, getTraffic() == Traffic.BURSTY ? IdFormat.MIXED : profile.idFormat),
                     requireNonNullElse(warmUp, Duration.ofMillis(Math.min(10_000, measured.toMillis()))),
                     measured,
-                    cutInterval,
+                    requireNonNullElse(cutInterval, profile.cutInterval),
                     requireNonNullElse(sendInterval, defaultSendInterval),
                     requireNonNullElse(
-                            pollingLoopCount, JobSettings.choosePollingLoopCount(gatewayCount, isHighRate())),
+                            pollingLoopCount, JobSettings.choosePollingLoopCount(ownGatewayCount, isHighRate(ownRate))),
                     timeout);
         } catch (IllegalArgumentException e) {
             throw new UsageException(e);
@@ -137,10 +166,22 @@ public final class JobOptions {
     }
 
     public boolean isHighRate() {
-        return rate >= 1_000_000
-                || traffic == Traffic.BURSTY
+        return isHighRate(requireNonNullElse(rate, profile.rate));
+    }
+
+    private boolean isHighRate(long fillsPerSecond) {
+        return fillsPerSecond >= 1_000_000
+                || getTraffic() == Traffic.BURSTY
                 || scenario == Scenario.MAX_RATE
                 || scenario == Scenario.OVERLOAD;
+    }
+
+    private Traffic getTraffic() {
+        return requireNonNullElse(traffic, profile.traffic);
+    }
+
+    Profile getProfile() {
+        return profile;
     }
 
     public Scenario getScenario() {

@@ -1,5 +1,6 @@
 package io.ruthven.loadgen.cluster;
 
+import io.ruthven.loadgen.workload.Partition;
 import io.ruthven.protocol.slice.SliceRange;
 import java.time.Duration;
 import java.util.List;
@@ -12,17 +13,17 @@ import java.util.stream.IntStream;
  * @param workerCount the workers of each process
  * @param sharedCutInterval several processes request each cut together, when their wall clocks reach a multiple of this
  */
-public record Consumers(int partitionIndex, int partitionCount, int workerCount, Duration sharedCutInterval) {
-    public static final Consumers SINGLE = new Consumers(0, 1, 1, Duration.ZERO);
+public record Consumers(Partition partition, int workerCount, Duration sharedCutInterval) {
+    public static final Consumers SINGLE = new Consumers(Partition.SINGLE, 1, Duration.ZERO);
 
     List<SliceRange> listWorkerSlices(int sliceCount) {
         return IntStream.range(0, workerCount)
                 .mapToObj(index -> SliceRange.ofWorker(
-                        partitionIndex * workerCount + index, partitionCount * workerCount, sliceCount))
+                        partition.index() * workerCount + index, partition.count() * workerCount, sliceCount))
                 .toList();
     }
 
     SliceRange getPartitionSlices(int sliceCount) {
-        return SliceRange.ofWorker(partitionIndex, partitionCount, sliceCount);
+        return SliceRange.ofWorker(partition.index(), partition.count(), sliceCount);
     }
 }

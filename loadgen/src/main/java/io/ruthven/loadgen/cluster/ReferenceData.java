@@ -4,9 +4,11 @@ import io.ruthven.loadgen.workload.Book;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Mark;
+import io.ruthven.protocol.slice.Slices;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A book's reference data as protocol records. */
 final class ReferenceData {
@@ -23,8 +25,18 @@ final class ReferenceData {
                 .toList();
     }
 
-    static List<Account> createAccounts(Book book) {
-        return IntStream.range(0, book.getSize().accountCount())
+    /** Returns the ascending account indexes of each slice. */
+    static int[][] groupAccountIndexes(Book book, int sliceCount) {
+        List<IntStream.Builder> builders =
+                Stream.generate(IntStream::builder).limit(sliceCount).toList();
+        for (int index = 0; index < book.getSize().accountCount(); index++) {
+            builders.get(Slices.getSlice(book.getAccountId(index), sliceCount)).add(index);
+        }
+        return builders.stream().map(builder -> builder.build().toArray()).toArray(int[][]::new);
+    }
+
+    static List<Account> createAccounts(Book book, int firstIndex, int endIndex) {
+        return IntStream.range(firstIndex, endIndex)
                 .map(book::getAccountId)
                 .mapToObj(id -> new Account(id, "RH" + id, "desk-" + (1 + id % DESK_COUNT)))
                 .toList();

@@ -1,6 +1,5 @@
 package io.ruthven.loadgen.cluster;
 
-import io.ruthven.client.ReferenceDataLoader;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.changes.LiveBook;
 import io.ruthven.client.config.ClusterConfig;
@@ -12,19 +11,15 @@ import io.ruthven.loadgen.run.Target;
 import io.ruthven.loadgen.traffic.FillSession;
 import io.ruthven.loadgen.verify.VerificationException;
 import io.ruthven.loadgen.workload.Book;
-import io.ruthven.protocol.command.Account;
+import io.ruthven.loadgen.workload.FillSource;
 import io.ruthven.protocol.command.Checkpoint;
-import io.ruthven.protocol.command.Instrument;
-import io.ruthven.protocol.command.MarksVersion;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.slice.SliceMap;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,12 +31,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A Ruthven cluster as the system under test. */
 public final class RuthvenTarget implements Target, AutoCloseable {
-    private static final String MARKS_VERSION = "bench";
+    static final String MARKS_VERSION = "bench";
 
     private final RuthvenClient client;
     private final CutClient cutClient;
     private final @Nullable LocalReplicas localReplicas;
     private final int partitionCount;
+    private final BookLoader loader;
     private final @Nullable SlicedCuts slicedCuts;
     private @Nullable LiveBook liveBook;
 
@@ -52,10 +48,11 @@ public final class RuthvenTarget implements Target, AutoCloseable {
      */
     public RuthvenTarget(RuthvenClient client, @Nullable LocalReplicas localReplicas, Consumers consumers) {
         this.localReplicas = localReplicas;
-        this.partitionCount = consumers.partitionCount();
+        this.partitionCount = consumers.partition().count();
         this.client = client;
         cutClient = new CutClient(client);
         SliceMap map = client.getSliceMap().join().value();
+        loader = new BookLoader(client, consumers.partition(), map.getSliceCount());
         slicedCuts = map.isSharded() ? new SlicedCuts(client, consumers, map.getSliceCount()) : null;
     }
 
@@ -83,37 +80,16 @@ public final class RuthvenTarget implements Target, AutoCloseable {
 
     @Override
     public void loadReferenceData(Book book) {
-        if (holdsOtherData(book)) {
-            throw new IllegalStateException(
-                    "the cluster already holds data; a benchmark books synthetic fills and needs an empty cluster");
-        }
-        ReferenceDataLoader.loadInstruments(client, ReferenceData.createInstruments(book))
-                .join()
-                .forEach(result -> requireSuccess("an instrument", result));
-        ReferenceDataLoader.loadAccounts(client, ReferenceData.createAccounts(book))
-                .join()
-                .forEach(result -> requireSuccess("an account", result));
-        MarksVersion marks = MarksVersion.of(MARKS_VERSION, ReferenceData.createMarks(book), List.of());
-        requireSuccess("the marks", ReferenceDataLoader.loadMarks(client, marks).join());
+        loader.loadReferenceData(book);
     }
 
-    /** Another partition of the same run may already have loaded the shared instruments and its own accounts. */
-    private boolean holdsOtherData(Book book) {
-        List<Instrument> instruments = client.listInstruments().join().value();
-        List<Account> accounts = client.listAccounts().join().value();
-        if (partitionCount == 1) {
-            return !instruments.isEmpty() || !accounts.isEmpty();
-        }
-        return !new HashSet<>(ReferenceData.createInstruments(book)).containsAll(instruments)
-                || !Collections.disjoint(new HashSet<>(ReferenceData.createAccounts(book)), accounts);
+    @Override
+    public long loadOpenings(FillSource source) {
+        return loader.loadOpenings(source);
     }
 
-    /** Returns true once every partition has a source with {@code rowCount} fills, its opening balances. */
-    public boolean areAllPartitionsLoaded(int rowCount) {
-        return client.getSummary().join().value().sources().stream()
-                        .filter(source -> source.fillCount() == rowCount)
-                        .count()
-                >= partitionCount;
+    public BookLoader getLoader() {
+        return loader;
     }
 
     @Override
@@ -164,7 +140,7 @@ public final class RuthvenTarget implements Target, AutoCloseable {
         requireSuccess("a checkpoint", client.submit(new Checkpoint()).join());
     }
 
-    private static void requireSuccess(String subject, Result result) {
+    static void requireSuccess(String subject, Result result) {
         if (!result.isSuccess()) {
             throw new VerificationException("the result for %s is %s (%s)"
                     .formatted(

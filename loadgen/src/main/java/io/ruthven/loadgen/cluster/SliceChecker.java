@@ -6,11 +6,13 @@ import io.ruthven.loadgen.verify.VerificationException;
 import io.ruthven.loadgen.workload.Book;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.RowBatch;
-import io.ruthven.protocol.slice.Slices;
+import io.ruthven.protocol.slice.PieceHash;
 import io.ruthven.runtime.Platform;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,25 +22,20 @@ final class SliceChecker {
     private final Platform platform;
     private final Executor threads;
     private final int[][] accountIndexesBySlice;
+    private final Set<PieceHash> checkedReferenceHashes = ConcurrentHashMap.newKeySet();
 
     SliceChecker(Book book, int sliceCount, Platform platform) {
         this.platform = platform;
         threads = platform.startLowPriorityPool(
                 "slice-checker", Math.max(1, Runtime.getRuntime().availableProcessors() / 4));
-        List<IntStream.Builder> builders =
-                Stream.generate(IntStream::builder).limit(sliceCount).toList();
-        for (int index = 0; index < book.getSize().accountCount(); index++) {
-            builders.get(Slices.getSlice(book.getAccountId(index), sliceCount)).add(index);
-        }
-        accountIndexesBySlice =
-                builders.stream().map(builder -> builder.build().toArray()).toArray(int[][]::new);
+        accountIndexesBySlice = ReferenceData.groupAccountIndexes(book, sliceCount);
     }
 
     /** Checks each worker's marks and every row of its slices. The model must not change until this returns. */
     void checkCuts(List<Cut> cuts, ReferenceModel model) {
         Stream<Runnable> checks = cuts.stream()
                 .flatMap(cut -> Stream.concat(
-                        Stream.of(() -> CutChecker.checkMarks(cut, model.getBook())),
+                        Stream.of(() -> checkMarks(cut, model.getBook())),
                         IntStream.rangeClosed(
                                         cut.getSlices().first(), cut.getSlices().last())
                                 .<Runnable>mapToObj(slice -> () -> checkSlice(cut, slice, model))));
@@ -48,6 +45,13 @@ final class SliceChecker {
                     .join();
         } catch (CompletionException e) {
             throw e.getCause() instanceof VerificationException mismatch ? mismatch : e;
+        }
+    }
+
+    /** The client has verified the bytes against the hash, so equal hashes have equal marks. */
+    private void checkMarks(Cut cut, Book book) {
+        if (checkedReferenceHashes.add(cut.getRoot().referenceHash())) {
+            CutChecker.checkMarks(cut, book);
         }
     }
 

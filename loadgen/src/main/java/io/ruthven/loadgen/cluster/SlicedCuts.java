@@ -34,14 +34,18 @@ final class SlicedCuts implements AutoCloseable {
 
     Book createBook(long seed, Book.Size size) {
         SliceRange slices = consumers.getPartitionSlices(sliceCount);
-        return consumers.partitionCount() == 1
-                ? new Book(seed, size, 0)
-                : new Book(seed, size, accountId -> slices.containsSlice(Slices.getSlice(accountId, sliceCount)));
+        return consumers.partition().count() == 1
+                ? new Book(seed, size)
+                : new Book(
+                        seed,
+                        size,
+                        consumers.partition(),
+                        accountId -> slices.containsSlice(Slices.getSlice(accountId, sliceCount)));
     }
 
     /** Waits until the other processes request their next cut, if there are any, and returns its request ID. */
     String awaitRequestId() {
-        if (consumers.partitionCount() == 1) {
+        if (consumers.partition().count() == 1) {
             return UUID.randomUUID().toString();
         }
         long intervalMs = consumers.sharedCutInterval().toMillis();

@@ -49,7 +49,7 @@ public final class Generator implements AutoCloseable {
         supervisor = new Supervisor(settings.timeout());
         verifier = new Verifier(book);
         platform = target.openPlatform(supervisor::reportFailure);
-        lastSourceId = settings.partitionIndex() * settings.getSourcesPerPartition();
+        lastSourceId = settings.getFirstSourceId() - 1;
         for (int index = 0; index < Math.max(1, settings.pollingLoopCount()); index++) {
             pollers.add(new GatewayPoller(startEventLoop("gateways-" + index)));
         }
@@ -108,11 +108,12 @@ public final class Generator implements AutoCloseable {
         List<CopyQueue> copyQueues = settings.traffic() == Traffic.BURSTY && sources.size() > 1
                 ? sources.stream().map(CopyQueue::new).toList()
                 : List.of();
+        List<Double> rateShares = settings.traffic().listRateShares(settings.partition(), sources.size());
         for (int index = 0; index < sources.size(); index++) {
             int ownIndex = index;
             int nextIndex = (index + 1) % sources.size();
             FillSource source = sources.get(index);
-            int slotCount = (int) (RING_SLOTS_PER_GROUP * settings.traffic().getRateShare(index, sources.size()));
+            int slotCount = (int) (RING_SLOTS_PER_GROUP * rateShares.get(index));
             AckRing ring = new AckRing(Math.min(MAX_RING_CAPACITY, Integer.highestOneBit(slotCount)));
             verifier.addGateway(source, sources.get(nextIndex), ring, timeline);
             GatewayPoller poller = pollers.get(gatewayCount++ % pollers.size());
@@ -131,7 +132,7 @@ public final class Generator implements AutoCloseable {
             });
         }
         supervisor.waitUntil("gateways to connect", () -> gateways.size() == sources.size(), gateways::size);
-        return new GatewayGroup(List.copyOf(gateways.values()), timeline);
+        return new GatewayGroup(List.copyOf(gateways.values()), rateShares, timeline);
     }
 
     /** Waits until the schedule of {@code group} has ended and all its acknowledgements are checked. */

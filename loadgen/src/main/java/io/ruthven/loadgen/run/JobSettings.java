@@ -3,12 +3,12 @@ package io.ruthven.loadgen.run;
 import io.ruthven.loadgen.traffic.Traffic;
 import io.ruthven.loadgen.workload.Book;
 import io.ruthven.loadgen.workload.IdFormat;
+import io.ruthven.loadgen.workload.Partition;
 import java.time.Duration;
 
 /**
  * The parameters of the main job in one generator process.
  *
- * @param partitionIndex selects disjoint accounts and sources when several processes drive one cluster
  * @param cutInterval zero for the control run, which takes no cut while it measures
  * @param sendInterval the minimum time between two batches of one gateway
  * @param pollingLoopCount the number of polling event loops for the gateways; zero selects one blocking loop
@@ -17,7 +17,7 @@ import java.time.Duration;
 public record JobSettings(
         long seed,
         Book.Size bookSize,
-        int partitionIndex,
+        Partition partition,
         int gatewayCount,
         long fillsPerSecond,
         Traffic traffic,
@@ -43,7 +43,7 @@ public record JobSettings(
         checkRange("gateways", gatewayCount, 1, MAX_GATEWAY_COUNT);
         checkRange(
                 "partition",
-                partitionIndex + 1L,
+                partition.index() + 1L,
                 1,
                 Math.min(MAX_PARTITION_COUNT, MAX_SOURCE_ID / countSources(gatewayCount, idFormat)));
         checkRange("rate", fillsPerSecond, 1, 100_000_000);
@@ -58,7 +58,12 @@ public record JobSettings(
         return gatewayCount >= 100 ? Math.min(8, coreCount / 4) : Math.min(isHighRate ? 5 : 3, coreCount / 6);
     }
 
-    int getSourcesPerPartition() {
+    /** Returns the lowest source of this partition. */
+    public int getFirstSourceId() {
+        return partition.index() * getSourcesPerPartition() + 1;
+    }
+
+    public int getSourcesPerPartition() {
         return countSources(gatewayCount, idFormat);
     }
 

@@ -7,8 +7,10 @@ import io.ruthven.loadgen.measure.Timeline;
 import io.ruthven.loadgen.report.BenchmarkResults;
 import io.ruthven.loadgen.report.ChartData;
 import io.ruthven.loadgen.traffic.GatewayGroup;
+import io.ruthven.loadgen.verify.Observation;
 import io.ruthven.loadgen.workload.AmendmentMix;
 import io.ruthven.loadgen.workload.Book;
+import io.ruthven.loadgen.workload.FillSource;
 import io.ruthven.loadgen.workload.IdFormat;
 import io.ruthven.loadgen.workload.KeyPattern;
 import java.math.BigDecimal;
@@ -30,6 +32,7 @@ public final class MainJob implements AutoCloseable {
     /** The closed-loop window of a gateway that sends at full speed. */
     public static final int FULL_SPEED_IN_FLIGHT = 8192;
 
+    private static final int OPENINGS_PER_FILL_ON_DISK = 3;
     private static final Duration WARM_UP_CUT_INTERVAL = Duration.ofMillis(500);
     private static final Duration CUT_LATENCY_WINDOW = Duration.ofSeconds(1);
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
@@ -41,6 +44,7 @@ public final class MainJob implements AutoCloseable {
     private final Supervisor supervisor;
     private final RiskClient riskClient;
     private final GatewayGroup gateways;
+    private final BenchmarkResults loadFigures = new BenchmarkResults();
     private final List<Period> periods = new ArrayList<>();
     private final List<ChartData.Event> events = new CopyOnWriteArrayList<>();
 
@@ -49,7 +53,7 @@ public final class MainJob implements AutoCloseable {
         this(target, settings, AmendmentMix.NONE, progress);
     }
 
-    /** {@code amendments} requires a target that accepts them, and gateways with one source each that send no copies. */
+    /** {@code amendments} requires a target that accepts them, IDs that are not {@link IdFormat#MIXED}, and no copies. */
     public MainJob(Target target, JobSettings settings, AmendmentMix amendments, Consumer<String> progress) {
         this.target = target;
         this.settings = settings;
@@ -77,15 +81,34 @@ public final class MainJob implements AutoCloseable {
         reportProgress("Loading %,d accounts, %,d instruments and %,d rows"
                 .formatted(
                         settings.bookSize().accountCount(), settings.bookSize().instrumentCount(), rowCount));
-        requireDiskSpace(rowCount
+        int fillCount = settings.bookSize().getOpeningFillCount();
+        requireDiskSpace(fillCount
+                + (rowCount - fillCount) / OPENINGS_PER_FILL_ON_DISK
                 + settings.fillsPerSecond()
                         * settings.warmUp().plus(settings.duration()).toSeconds());
+        long startNs = System.nanoTime();
         target.loadReferenceData(generator.getBook());
+        loadFigures.put("reference_data", Interval.since(startNs).getSeconds());
+        startNs = System.nanoTime();
         // Other partitions recognize a loaded book by the fill count of one source.
         IdFormat idFormat = settings.idFormat().getSourceCount() == 1 ? settings.idFormat() : IdFormat.UUID;
         GatewayGroup loader = generator.addGateways(1, KeyPattern.OPENING_BALANCES, idFormat);
-        loader.startClosedLoop(rowCount, 4 * FULL_SPEED_IN_FLIGHT);
+        if (fillCount < rowCount) {
+            FillSource source = loader.gateways().get(0).getSource();
+            long position = target.loadOpenings(source);
+            generator
+                    .getVerifier()
+                    .addObservation(new Observation("bulk load", position, model -> model.applyOpenings(source)));
+        }
+        loader.startClosedLoop(fillCount, 4 * FULL_SPEED_IN_FLIGHT);
         generator.drainGateways(loader);
+        loadFigures.put("rows", Interval.since(startNs).getSeconds());
+    }
+
+    /** Moves the model to {@code position}, before which this process has no unchecked fill. */
+    public void skipToPosition(long position) {
+        generator.getVerifier().addObservation(new Observation("load", position, model -> {}));
+        generator.drainObservations();
     }
 
     /** Estimates how many more fills fit on the local disk. An ID of the maximum length doubles the size of a fill. */
@@ -213,6 +236,7 @@ public final class MainJob implements AutoCloseable {
                 .put("profit", profit.join())
                 .put("acks_verified", generator.getVerifier().getCheckedAckCount())
                 .put("cuts_verified", riskClient.getSamples().size())
+                .put("load_seconds", loadFigures)
                 .put("seed", settings.seed());
     }
 

@@ -3,6 +3,7 @@ package io.ruthven.loadgen.run;
 import io.ruthven.loadgen.traffic.FillSession;
 import io.ruthven.loadgen.verify.ReferenceModel;
 import io.ruthven.loadgen.workload.Book;
+import io.ruthven.loadgen.workload.FillSource;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
 import java.util.List;
@@ -41,10 +42,15 @@ public interface Target {
     FillSession openSession(Platform platform, EventLoop loop, FillSession.Listener listener);
 
     default Book createBook(JobSettings settings) {
-        return new Book(settings.seed(), settings.bookSize(), settings.partitionIndex());
+        return new Book(settings.seed(), settings.bookSize(), settings.partition());
     }
 
     void loadReferenceData(Book book);
+
+    /** Books the opening balances of {@code source} that are not fills, and returns the position of the last. */
+    default long loadOpenings(FillSource source) {
+        throw new IllegalStateException("this system has no bulk load");
+    }
 
     DeliveredCut takeCut();
 

@@ -12,11 +12,14 @@ import io.ruthven.loadgen.run.Period;
 import io.ruthven.loadgen.run.Target;
 import io.ruthven.loadgen.traffic.GatewayGroup;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /** The main job, with and without a leader failure, and latency at the lowest load. */
 public final class LatencyScenarios {
     private static final Duration SECOND = Duration.ofSeconds(1);
+    private static final Duration BURST_DURATION = Duration.ofSeconds(2);
+    private static final double BURST_FACTOR = 3;
     private static final Duration IDLE_DURATION = Duration.ofSeconds(15);
 
     private LatencyScenarios() {}
@@ -29,6 +32,22 @@ public final class LatencyScenarios {
         BenchmarkResults figures = job.finishRun(job.measurePeriod("the main job"));
         job.getSupervisor().sleepUntil(System.nanoTime() + SECOND.toNanos());
         return figures.put("idle_cores", measureIdleCores(job, SECOND));
+    }
+
+    /** Runs the main job and then, without cuts, a closing auction: three times the rate for 2 s. */
+    public static BenchmarkResults runMainJobWithBurst(MainJob job) {
+        job.warmUp();
+        Period period = job.measurePeriod("the main job");
+        Interval burst = Interval.of(Timeline.getNextBucketNs() + SECOND.toNanos(), BURST_DURATION);
+        Interval recovered = Interval.of(burst.endNs() + SECOND.toNanos(), SECOND);
+        job.markEvent("burst");
+        job.getGateways().scheduleBurst(burst, BURST_FACTOR);
+        job.getSupervisor().sleepUntil(recovered.endNs());
+        BenchmarkResults figures = job.finishRun(period);
+        Timeline timeline = job.getGateways().timeline();
+        return figures.put("burst_fills_per_second", timeline.getResponsesPerSecond(burst))
+                .put("burst_ack_ms", BenchmarkResults.ofLatency(timeline.getLatency(burst)))
+                .put("after_burst_ack_ms", BenchmarkResults.ofLatency(timeline.getLatency(recovered)));
     }
 
     /** Applies {@code fault} to the leader halfway through the measured period. The job must be warmed up. */
@@ -67,7 +86,8 @@ public final class LatencyScenarios {
         job.warmUp();
         job.stopGateways();
         GatewayGroup all = job.getGateways();
-        new GatewayGroup(all.gateways().subList(0, 1), all.timeline()).startClosedLoop(Integer.MAX_VALUE, 1);
+        new GatewayGroup(all.gateways().subList(0, 1), List.of(1.0), all.timeline())
+                .startClosedLoop(Integer.MAX_VALUE, 1);
         return job.finishRun(job.measurePeriod("one fill at a time"));
     }
 

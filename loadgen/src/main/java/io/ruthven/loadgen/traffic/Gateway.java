@@ -1,5 +1,8 @@
 package io.ruthven.loadgen.traffic;
 
+import static java.util.Objects.requireNonNull;
+
+import io.ruthven.loadgen.measure.Interval;
 import io.ruthven.loadgen.workload.FillCursor;
 import io.ruthven.loadgen.workload.FillSource;
 import io.ruthven.runtime.EventLoop;
@@ -63,10 +66,6 @@ public final class Gateway implements FillSession.Listener {
         return cursor.getSource();
     }
 
-    Traffic getTraffic() {
-        return settings.traffic();
-    }
-
     public AckRing getRing() {
         return ring;
     }
@@ -95,6 +94,10 @@ public final class Gateway implements FillSession.Listener {
             maxInFlightCount = inFlightLimit;
             isStarted = true;
         });
+    }
+
+    void scheduleBurst(Interval interval, double factor) {
+        loop.execute(() -> requireNonNull(schedule).setBurst(interval, factor));
     }
 
     /** Sends no fill that is scheduled at or after {@code endNs}. Earlier fills are sent however late they are. */

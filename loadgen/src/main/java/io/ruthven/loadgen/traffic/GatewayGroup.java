@@ -1,16 +1,21 @@
 package io.ruthven.loadgen.traffic;
 
+import io.ruthven.loadgen.measure.Interval;
 import io.ruthven.loadgen.measure.Timeline;
 import java.util.List;
 
 /** Gateways that share a rate and are measured together. Read {@code timeline} only when they are drained. */
-public record GatewayGroup(List<Gateway> gateways, Timeline timeline) {
+public record GatewayGroup(List<Gateway> gateways, List<Double> rateShares, Timeline timeline) {
     /** Starts Poisson arrivals at a total of {@code fillsPerSecond}. */
     public void startOpenLoop(long fillsPerSecond) {
         for (int index = 0; index < gateways.size(); index++) {
-            Gateway gateway = gateways.get(index);
-            gateway.startOpenLoop(fillsPerSecond * gateway.getTraffic().getRateShare(index, gateways.size()));
+            gateways.get(index).startOpenLoop(fillsPerSecond * rateShares.get(index));
         }
+    }
+
+    /** Multiplies the rate of the running schedule by {@code factor} during {@code interval}, which has not begun. */
+    public void scheduleBurst(Interval interval, double factor) {
+        gateways.forEach(gateway -> gateway.scheduleBurst(interval, factor));
     }
 
     /** Starts to send at least {@code fillCount} fills in total, as fast as they are acknowledged. */

@@ -1,6 +1,10 @@
 package io.ruthven.loadgen.traffic;
 
+import io.ruthven.loadgen.workload.Partition;
 import io.ruthven.loadgen.workload.RandomBits;
+import java.util.List;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 
 /** How the rate varies with time and between gateways. Time is that of the clock, so all gateways have their bursts together. */
 public enum Traffic {
@@ -24,8 +28,26 @@ public enum Traffic {
     /** A time span until {@code endNs} whose rate is {@code factor} times the mean. */
     record Phase(long endNs, double factor) {}
 
+    /** Returns the fraction of the rate of all partitions that one sends, if each has {@code gatewayCount} gateways. */
+    public double getPartitionShare(Partition partition, int gatewayCount) {
+        return streamRateShares(partition, gatewayCount).sum();
+    }
+
+    /** Returns the fraction of its partition's rate that each gateway sends. */
+    public List<Double> listRateShares(Partition partition, int gatewayCount) {
+        double partitionShare = getPartitionShare(partition, gatewayCount);
+        return streamRateShares(partition, gatewayCount)
+                .mapToObj(share -> share / partitionShare)
+                .toList();
+    }
+
+    private DoubleStream streamRateShares(Partition partition, int gatewayCount) {
+        return IntStream.range(0, gatewayCount)
+                .mapToDouble(index -> getRateShare(partition.getGatewayIndex(index), partition.count() * gatewayCount));
+    }
+
     /** Returns the fraction of the total rate that the gateway with {@code index} sends. */
-    public double getRateShare(int index, int gatewayCount) {
+    double getRateShare(int index, int gatewayCount) {
         if (this != SKEWED || gatewayCount * BUSY_GATEWAY_SHARE <= 1) {
             return 1.0 / gatewayCount;
         }

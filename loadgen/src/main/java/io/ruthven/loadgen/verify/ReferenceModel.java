@@ -1,6 +1,8 @@
 package io.ruthven.loadgen.verify;
 
 import io.ruthven.loadgen.workload.Book;
+import io.ruthven.loadgen.workload.FillCursor;
+import io.ruthven.loadgen.workload.FillSource;
 import java.math.BigDecimal;
 import java.util.stream.IntStream;
 
@@ -31,6 +33,15 @@ public final class ReferenceModel {
         sums[offset + FILL_COUNT]++;
         sums[offset + QUANTITY] += quantity;
         sums[offset + COST] = Math.addExact(sums[offset + COST], quantity * price);
+    }
+
+    /** Adds the opening balances of {@code source} that are not fills. */
+    public void applyOpenings(FillSource source) {
+        new FillCursor(source)
+                .forEachBulkOpening(
+                        0,
+                        book.getRowCapacity(),
+                        opening -> applyFill(opening.getRow(), opening.getQuantity(), opening.getPrice()));
     }
 
     public Book getBook() {

@@ -27,42 +27,69 @@ public final class Book {
 
     private static final double INVERSE_GOLDEN_RATIO = 0.6180339887498949;
 
+    /** How the rows are divided among accounts and instruments, and how they are loaded. */
+    public enum Shape {
+        /** Equal accounts and instruments. Each opening balance is a fill, which every peer can book. */
+        EVEN,
+        /** See {@link SkewedLayout}. All opening balances but one are loaded in bulk. */
+        SKEWED
+    }
+
     /** The dimensions of a book. */
-    public record Size(int rowCount, int accountCount, int instrumentCount) {
+    public record Size(int rowCount, int accountCount, int instrumentCount, Shape shape) {
         private static final int MAX_ROW_COUNT = 200_000_000;
         private static final int MAX_INSTRUMENT_COUNT = 10_000_000;
+
+        public Size(int rowCount, int accountCount, int instrumentCount) {
+            this(rowCount, accountCount, instrumentCount, Shape.EVEN);
+        }
 
         public Size {
             if (accountCount < 1 || rowCount < accountCount || rowCount > MAX_ROW_COUNT) {
                 throw new IllegalArgumentException("expected 1 <= accounts <= rows <= %d, found accounts=%d, rows=%d"
                         .formatted(MAX_ROW_COUNT, accountCount, rowCount));
             }
-            int minInstrumentCount = computeRowsPerAccount(rowCount, accountCount);
+            int minInstrumentCount = EvenLayout.computeRowsPerAccount(rowCount, accountCount);
             if (instrumentCount < minInstrumentCount || instrumentCount > MAX_INSTRUMENT_COUNT) {
                 throw new IllegalArgumentException("rows=%d in accounts=%d require %d to %d instruments, found %d"
                         .formatted(rowCount, accountCount, minInstrumentCount, MAX_INSTRUMENT_COUNT, instrumentCount));
             }
+        }
+
+        /** Returns the number of ranks whose opening balance is a fill. */
+        public int getOpeningFillCount() {
+            return shape == Shape.EVEN ? rowCount : 1;
         }
     }
 
     private final long seed;
     private final Size size;
     private final int firstAccountIndex;
-    private final int rowsPerAccount;
+    private final RowLayout layout;
     private final int rowCapacity;
     private final long rankStride;
+    private final long inverseRankStride;
     private final int[] markTicks;
     private final ZipfSampler rankSampler;
     private int @Nullable [] selectedAccountIds;
 
-    /** Books with equal seeds and sizes and different partition indexes share their instruments but no account. */
-    public Book(long seed, Size size, int partitionIndex) {
+    public Book(long seed, Size size) {
+        this(seed, size, Partition.SINGLE);
+    }
+
+    /** Books with equal seeds and sizes and different partitions share their instruments but no account. */
+    public Book(long seed, Size size, Partition partition) {
         this.seed = RandomBits.getLong(seed, 0);
         this.size = size;
-        firstAccountIndex = partitionIndex * size.accountCount();
-        rowsPerAccount = computeRowsPerAccount(size.rowCount(), size.accountCount());
-        rowCapacity = rowsPerAccount * size.accountCount();
+        firstAccountIndex = partition.index() * size.accountCount();
+        layout = size.shape() == Shape.EVEN
+                ? new EvenLayout(this.seed + 2, size)
+                : new SkewedLayout(this.seed + 2, size, partition);
+        rowCapacity = layout.getFirstRow(size.accountCount());
         rankStride = findCoprimeStride(rowCapacity);
+        inverseRankStride = BigInteger.valueOf(rankStride)
+                .modInverse(BigInteger.valueOf(rowCapacity))
+                .longValue();
         rankSampler = new ZipfSampler(size.rowCount());
         markTicks = new int[size.instrumentCount()];
         for (int index = 0; index < markTicks.length; index++) {
@@ -74,8 +101,8 @@ public final class Book {
     }
 
     /** Creates a book whose accounts are the first that satisfy {@code accountFilter}, in a sequence that depends on the seed. */
-    public Book(long seed, Size size, IntPredicate accountFilter) {
-        this(seed, size, 0);
+    public Book(long seed, Size size, Partition partition, IntPredicate accountFilter) {
+        this(seed, size, partition);
         selectedAccountIds = IntStream.iterate(0, index -> index + 1)
                 .map(index -> computeId(this.seed + 3, index, SELECTED_ID_SPACING))
                 .filter(accountFilter)
@@ -83,11 +110,7 @@ public final class Book {
                 .toArray();
     }
 
-    private static int computeRowsPerAccount(int rowCount, int accountCount) {
-        return (rowCount + rowCount / 4) / accountCount + 1;
-    }
-
-    private static long findCoprimeStride(int modulus) {
+    static long findCoprimeStride(int modulus) {
         long stride = (long) (modulus * INVERSE_GOLDEN_RATIO);
         while (!BigInteger.valueOf(stride).gcd(BigInteger.valueOf(modulus)).equals(BigInteger.ONE)) {
             stride++;
@@ -105,18 +128,15 @@ public final class Book {
 
     /** Returns the first row of an account. Its rows end at the first row of {@code accountIndex + 1}. */
     public int getFirstRow(int accountIndex) {
-        return accountIndex * rowsPerAccount;
+        return layout.getFirstRow(accountIndex);
     }
 
     public int getAccountIndex(int row) {
-        return row / rowsPerAccount;
+        return layout.getAccountIndex(row);
     }
 
-    /** Draws the k-th row of an account from the k-th stratum of the instruments, so that rows are in key order. */
     public int getInstrumentIndex(int row) {
-        int stratumWidth = size.instrumentCount() / rowsPerAccount;
-        int offset = (int) RandomBits.scaleToBound(RandomBits.getLong(seed + 2, row), stratumWidth);
-        return row % rowsPerAccount * stratumWidth + offset;
+        return layout.getInstrumentIndex(row);
     }
 
     public int getAccountId(int accountIndex) {
@@ -150,6 +170,11 @@ public final class Book {
     /** Returns a Zipf-distributed row among those with an opening balance, for 64 uniformly random bits. */
     public int sampleRow(long bits) {
         return getRowOfRank(rankSampler.sampleRank(bits));
+    }
+
+    /** Returns the rank of {@code row}, which is also its sequence number in {@link KeyPattern#OPENING_BALANCES}. */
+    public int getRank(int row) {
+        return Math.floorMod(row * inverseRankStride - 1, rowCapacity);
     }
 
     int getRowOfRank(long rank) {

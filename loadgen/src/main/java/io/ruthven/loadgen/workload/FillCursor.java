@@ -1,5 +1,7 @@
 package io.ruthven.loadgen.workload;
 
+import java.util.function.Consumer;
+
 /** A flyweight that computes any fill or amendment of a source from its sequence number, without allocation or history. */
 public final class FillCursor {
     private static final int FILLS_PER_RETRY = 100;
@@ -60,6 +62,18 @@ public final class FillCursor {
         chooseAmounts(originalSequence, isOpening);
         if (isAmendment() && RandomBits.getLong(seed + 6, originalSequence) < 0) {
             quantity = 0;
+        }
+    }
+
+    /** Moves to each opening balance that is not a fill, from {@code firstRow} to before {@code endRow}. */
+    public void forEachBulkOpening(int firstRow, int endRow, Consumer<FillCursor> action) {
+        for (int openingRow = firstRow; openingRow < endRow; openingRow++) {
+            int rank = book.getRank(openingRow);
+            if (rank >= book.getSize().getOpeningFillCount()
+                    && rank < book.getSize().rowCount()) {
+                moveTo(rank);
+                action.accept(this);
+            }
         }
     }
 
@@ -144,9 +158,9 @@ public final class FillCursor {
         return isCopy;
     }
 
-    /** Returns the source in the fill's identity. */
+    /** Returns the source in the fill's identity. An amendment has that of its fill. */
     public int getSourceId() {
-        return source.id() + source.idFormat().getSourceOffset(originalSequence);
+        return source.id() + source.idFormat().getSourceOffset(isAmendment() ? amendedSequence : originalSequence);
     }
 
     public int getEpochDay() {

@@ -13,7 +13,9 @@ public enum IdFormat {
     /** 32 blocks of "Aa" or "BB", so that all IDs have the same {@link String#hashCode}. */
     COLLIDING,
     /** Ten sources in turn, each with UUIDs, a counter or random text of its own length. */
-    MIXED;
+    MIXED,
+    /** Ten sources in turn, each with UUIDs. */
+    MULTI_SOURCE;
 
     public static final int MAX_LENGTH = 64;
     private static final int MIN_TEXT_LENGTH = 12;
@@ -23,17 +25,18 @@ public enum IdFormat {
 
     /** Returns how many consecutive source IDs one gateway uses. */
     public int getSourceCount() {
-        return this == MIXED ? MIXED_SOURCE_COUNT : 1;
+        return this == MIXED || this == MULTI_SOURCE ? MIXED_SOURCE_COUNT : 1;
     }
 
     int getSourceOffset(long sequence) {
-        return this == MIXED ? (int) (sequence % MIXED_SOURCE_COUNT) : 0;
+        return (int) (sequence % getSourceCount());
     }
 
     /** Writes the ID of fill {@code sequence} at the start of {@code target} and returns its length. */
     int writeId(long seed, long sequence, byte[] target) {
         return switch (this) {
-            case UUID -> writeUuid(RandomBits.getLong(seed, sequence), RandomBits.getLong(~seed, sequence), target);
+            case UUID, MULTI_SOURCE ->
+                writeUuid(RandomBits.getLong(seed, sequence), RandomBits.getLong(~seed, sequence), target);
             case COUNTER -> writeDecimal(sequence + 1, target);
             case LONG -> writeRandomText(seed, sequence, target);
             case COLLIDING -> writeCollidingText(sequence, target);

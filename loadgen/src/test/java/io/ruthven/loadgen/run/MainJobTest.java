@@ -13,6 +13,7 @@ import io.ruthven.loadgen.traffic.Traffic;
 import io.ruthven.loadgen.verify.VerificationException;
 import io.ruthven.loadgen.workload.Book;
 import io.ruthven.loadgen.workload.IdFormat;
+import io.ruthven.loadgen.workload.Partition;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -23,7 +24,7 @@ class MainJobTest {
     private static final JobSettings SETTINGS = new JobSettings(
             1,
             new Book.Size(1000, 20, 500),
-            0,
+            Partition.SINGLE,
             4,
             10_000,
             Traffic.STEADY,

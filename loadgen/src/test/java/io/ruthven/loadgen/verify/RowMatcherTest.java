@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.loadgen.workload.Book;
+import io.ruthven.loadgen.workload.Partition;
 import java.util.Arrays;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -12,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Accounts 0, 2 and 3 are in the slice. Account 2 has no rows. */
 class RowMatcherTest {
-    private final Book book = new Book(1, new Book.Size(8, 4, 10), accountId -> accountId % 2 == 0);
+    private final Book book = new Book(1, new Book.Size(8, 4, 10), Partition.SINGLE, accountId -> accountId % 2 == 0);
     private final ReferenceModel model = new ReferenceModel(book);
 
     @BeforeEach

@@ -10,7 +10,7 @@ class VerifierTest {
     /** A position is received, fenced and settled in consecutive polls. */
     private static final int POLLS_TO_SETTLE = 3;
 
-    private final Verifier verifier = new Verifier(new Book(1, new Book.Size(10, 2, 10), 0));
+    private final Verifier verifier = new Verifier(new Book(1, new Book.Size(10, 2, 10)));
 
     @Test
     void barrierWaitsForEarlierObservationsOnly() {

@@ -21,7 +21,7 @@ class WorkloadTest {
     private static final int ROW_COUNT = 100_000;
     private static final int SAMPLE_COUNT = 1_000_000;
 
-    private final Book book = new Book(7, new Book.Size(ROW_COUNT, 2000, 12_000), 0);
+    private final Book book = new Book(7, new Book.Size(ROW_COUNT, 2000, 12_000));
 
     @Test
     void rowsAreInStrictKeyOrder() {
@@ -36,7 +36,7 @@ class WorkloadTest {
 
     @Test
     void partitionsShareInstrumentsButNoAccount() {
-        Book next = new Book(7, book.getSize(), 1);
+        Book next = new Book(7, book.getSize(), new Partition(1, 2));
 
         assertThat(next.getAccountId(0)).isGreaterThan(book.getAccountId(1999));
         assertThat(next.getInstrumentId(5)).isEqualTo(book.getInstrumentId(5));

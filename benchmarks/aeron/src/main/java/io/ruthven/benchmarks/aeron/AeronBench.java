@@ -71,7 +71,7 @@ public final class AeronBench extends BenchmarkCommand {
         boolean needsLargeBatches =
                 jobOptions.isHighRate() || jobOptions.getFault().isPresent();
         JobSettings settings = jobOptions.createSettings(
-                0, needsLargeBatches ? LONG_SEND_INTERVAL : SEND_INTERVAL, ClientSettings.DEFAULT.timeout());
+                needsLargeBatches ? LONG_SEND_INTERVAL : SEND_INTERVAL, ClientSettings.DEFAULT.timeout());
         pretouchHeap(settings);
         try (TemporaryDirectory sharedMemory = AeronProcesses.createSharedMemoryDirectory();
                 TemporaryDirectory data = AeronProcesses.createDirectory(jobOptions.getParentDirectory())) {
