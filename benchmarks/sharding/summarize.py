@@ -1,19 +1,21 @@
 """Prints where the time of a sharded run's cuts went.
 
-Usage: summarize.py RESULT.json... REPLICA.log...
-Takes the --json result of each bench process and the logs of the shard servers.
+Usage: summarize.py RESULT.json... REPLICA.log... [ROLE-NAME.samples...]
+Takes the --json result of each bench process, the logs of the shard servers, and what sample.py recorded on each machine.
 """
 
 import json
 import re
 import sys
-from collections import defaultdict
+from bisect import bisect_left
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from datetime import datetime
 from math import ceil
 from pathlib import Path
 from statistics import median
 
+TICKS_PER_SECOND = 100
 PHASES_PATTERN = re.compile(r"Cut (\d+): marker_received=(\S+) (.*)")
 
 
@@ -83,12 +85,41 @@ def print_phases(cuts: list[Cut]) -> None:
     print("cut_ms:", *(f"{cut.get_duration_ms():.0f}" for cut in cuts))
 
 
+def compute_usage(samples_file: Path, cuts: list[Cut]) -> dict[str, float]:
+    """Returns one machine's cores by state and its MB/s, from each request until 90% of the workers had finished."""
+    names, *samples = map(json.loads, samples_file.read_text().splitlines()[:-1])
+    times = [sample[names.index("time_s")] for sample in samples]
+    totals: Counter[str] = Counter()
+    for cut in cuts:
+        before = samples[bisect_left(times, cut.requested_s)]
+        after = samples[bisect_left(times, cut.requested_s + get_percentile(cut.phases_ms["verified"], 0.9) / 1e3)]
+        totals.update({name: end - start for name, start, end in zip(names, before, after)})
+    totals["user"] += totals["nice"]
+    totals["system"] += totals["irq"] + totals["softirq"]
+    units = dict.fromkeys(("user", "system", "idle", "iowait", "steal"), TICKS_PER_SECOND)
+    units |= dict.fromkeys(("received", "sent", "written"), 1_000_000)
+    return {name: totals[name] / unit / totals["time_s"] for name, unit in units.items()}
+
+
+def print_usage(samples_files: list[Path], cuts: list[Cut]) -> None:
+    usages_by_role = defaultdict(list)
+    for path in samples_files:
+        usages_by_role[path.stem.split("-")[0]].append(compute_usage(path, cuts))
+    for role, usages in usages_by_role.items():
+        columns = {name: [usage[name] for usage in usages] for name in usages[0]}
+        print(
+            f"{role}, cores and MB/s, min/median/max:",
+            *(f"{name}={min(v):.1f}/{median(v):.1f}/{max(v):.1f}" for name, v in columns.items()),
+        )
+
+
 def summarize_files(files: list[Path]) -> list[Cut]:
     cuts = read_cuts([path for path in files if path.suffix == ".json"])
     for path in files:
         if path.suffix == ".log":
             add_server_phases(cuts, path)
     print_phases(list(cuts.values()))
+    print_usage([path for path in files if path.suffix == ".samples"], list(cuts.values()))
     return list(cuts.values())
 
 

@@ -76,6 +76,19 @@ class BenchCommandTest {
     }
 
     @Test
+    void verifiesTheClearingProfileOnShardServers() {
+        CommandResult result = CommandResult.runCommand(createArguments(
+                "--profile", "clearing", "--scale", "0.001", "--shards", "3", "--slices", "4", "--directory", directory.toString()));
+
+        assertThat(result.exitStatus()).as(result.err()).isZero();
+        JsonNode json = result.getJson();
+        assertThat(json.get("verified").asBoolean()).isTrue();
+        assertThat(json.get("cut_rows").asInt()).isGreaterThanOrEqualTo(5000);
+        assertThat(json.get("cuts").get(0).get("worker_ms").size()).isEqualTo(4);
+        assertThat(json.get("burst_fills_per_second").asLong()).isPositive();
+    }
+
+    @Test
     void verifiesCancelsAndCorrections() {
         CommandResult result = CommandResult.runCommand(createArguments(
                 "--amendments",
@@ -95,6 +108,7 @@ class BenchCommandTest {
     @CsvSource({
         "--rate 0, rate is 0",
         "--rows 0, rows=0",
+        "--scale 0, --scale is 0",
         "--amendments 34, expected 0 to 33",
         "--amendments 2 --traffic bursty, --amendments excludes",
         "--gateways 5000, gateways is 5000",

@@ -1,5 +1,11 @@
 package io.ruthven.loadgen.cluster;
 
+import io.ruthven.client.load.AccountLoader;
+import io.ruthven.client.load.OpeningLoader;
+import io.ruthven.client.load.LoadTotals;
+import java.util.function.Consumer;
+import io.ruthven.loadgen.workload.FillCursor;
+import io.ruthven.loadgen.verify.VerificationException;
 import static io.ruthven.loadgen.cluster.RuthvenTarget.MARKS_VERSION;
 import static io.ruthven.loadgen.cluster.RuthvenTarget.requireSuccess;
 
@@ -19,8 +25,6 @@ import java.util.function.Predicate;
 
 /** Loads one partition's book into a cluster. The first partition also loads the instruments and the marks. */
 public final class BookLoader {
-    private static final int ACCOUNTS_PER_CALL = 200_000;
-
     private final RuthvenClient client;
     private final Partition partition;
     private final int sliceCount;
@@ -64,20 +68,39 @@ public final class BookLoader {
             requireSuccess(
                     "the marks", ReferenceDataLoader.loadMarks(client, marks).join());
         }
-        int accountCount = book.getSize().accountCount();
-        for (int firstIndex = 0; firstIndex < accountCount; firstIndex += ACCOUNTS_PER_CALL) {
-            int endIndex = Math.min(accountCount, firstIndex + ACCOUNTS_PER_CALL);
-            ReferenceDataLoader.loadAccounts(client, ReferenceData.createAccounts(book, firstIndex, endIndex))
-                    .join()
-                    .forEach(result -> requireSuccess("an account", result));
-        }
+        AccountLoader accounts = new AccountLoader(client);
+        ReferenceData.streamAccounts(book).forEach(accounts::addAccount);
+        requireLoaded("accounts", accounts.finish());
         awaitSummary(
                 "the instruments and marks of partition 1",
                 summary -> summary.marksVersions().contains(MARKS_VERSION));
     }
 
+    /** Loads slice after slice, and returns the position of the last batch. */
     long loadOpenings(FillSource source) {
-        throw new IllegalStateException("the bulk load of " + sliceCount + " slices is not supported");
+        Book book = source.book();
+        OpeningLoader openings = new OpeningLoader(client, source.tradeDate(), "opening position");
+        FillCursor cursor = new FillCursor(source);
+        Consumer<FillCursor> addRow = row -> openings.addRow(
+                row.getAccountId(),
+                row.getInstrumentId(),
+                row.getQuantity(),
+                0,
+                -row.getQuantity() * row.getPrice() * book.getMultiplier(book.getInstrumentIndex(row.getRow())),
+                Book.PRICE_SCALE);
+        for (int[] accountIndexes : ReferenceData.groupAccountIndexes(book, sliceCount)) {
+            for (int index : accountIndexes) {
+                cursor.forEachBulkOpening(book.getFirstRow(index), book.getFirstRow(index + 1), addRow);
+            }
+        }
+        return requireLoaded("opening positions", openings.finish()).lastPosition();
+    }
+
+    private static LoadTotals requireLoaded(String subject, LoadTotals totals) {
+        if (totals.failedRowCount() > 0) {
+            throw new VerificationException("%d %s failed; the first: %s".formatted(totals.failedRowCount(), subject, totals.firstFailure()));
+        }
+        return totals;
     }
 
     /** Returns a position at which every partition has a source with as many fills as its book has opening fills. */

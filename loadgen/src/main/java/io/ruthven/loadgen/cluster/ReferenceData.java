@@ -35,11 +35,10 @@ final class ReferenceData {
         return builders.stream().map(builder -> builder.build().toArray()).toArray(int[][]::new);
     }
 
-    static List<Account> createAccounts(Book book, int firstIndex, int endIndex) {
-        return IntStream.range(firstIndex, endIndex)
+    static Stream<Account> streamAccounts(Book book) {
+        return IntStream.range(0, book.getSize().accountCount())
                 .map(book::getAccountId)
-                .mapToObj(id -> new Account(id, "RH" + id, "desk-" + (1 + id % DESK_COUNT)))
-                .toList();
+                .mapToObj(id -> new Account(id, "RH" + id, "desk-" + (1 + id % DESK_COUNT)));
     }
 
     static List<Mark> createMarks(Book book) {
