@@ -78,7 +78,16 @@ class BenchCommandTest {
     @Test
     void verifiesTheClearingProfileOnShardServers() {
         CommandResult result = CommandResult.runCommand(createArguments(
-                "--profile", "clearing", "--scale", "0.001", "--shards", "3", "--slices", "4", "--directory", directory.toString()));
+                "--profile",
+                "clearing",
+                "--scale",
+                "0.001",
+                "--shards",
+                "3",
+                "--slices",
+                "4",
+                "--directory",
+                directory.toString()));
 
         assertThat(result.exitStatus()).as(result.err()).isZero();
         JsonNode json = result.getJson();

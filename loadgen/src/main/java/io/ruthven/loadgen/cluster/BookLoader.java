@@ -1,19 +1,18 @@
 package io.ruthven.loadgen.cluster;
 
-import io.ruthven.client.load.AccountLoader;
-import io.ruthven.client.load.OpeningLoader;
-import io.ruthven.client.load.LoadTotals;
-import java.util.function.Consumer;
-import io.ruthven.loadgen.workload.FillCursor;
-import io.ruthven.loadgen.verify.VerificationException;
 import static io.ruthven.loadgen.cluster.RuthvenTarget.MARKS_VERSION;
 import static io.ruthven.loadgen.cluster.RuthvenTarget.requireSuccess;
 
 import io.ruthven.client.ReferenceDataLoader;
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.load.AccountLoader;
+import io.ruthven.client.load.LoadTotals;
+import io.ruthven.client.load.OpeningLoader;
 import io.ruthven.loadgen.run.JobSettings;
 import io.ruthven.loadgen.run.Supervisor;
+import io.ruthven.loadgen.verify.VerificationException;
 import io.ruthven.loadgen.workload.Book;
+import io.ruthven.loadgen.workload.FillCursor;
 import io.ruthven.loadgen.workload.FillSource;
 import io.ruthven.loadgen.workload.Partition;
 import io.ruthven.protocol.command.Instrument;
@@ -21,6 +20,7 @@ import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.command.MarksVersion;
 import java.util.HashSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Loads one partition's book into a cluster. The first partition also loads the instruments and the marks. */
@@ -98,7 +98,8 @@ public final class BookLoader {
 
     private static LoadTotals requireLoaded(String subject, LoadTotals totals) {
         if (totals.failedRowCount() > 0) {
-            throw new VerificationException("%d %s failed; the first: %s".formatted(totals.failedRowCount(), subject, totals.firstFailure()));
+            throw new VerificationException(
+                    "%d %s failed; the first: %s".formatted(totals.failedRowCount(), subject, totals.firstFailure()));
         }
         return totals;
     }
@@ -108,7 +109,8 @@ public final class BookLoader {
         return awaitSummary(
                 "the opening balances of all partitions",
                 summary -> summary.sources().stream()
-                                .filter(source -> source.fillCount() == size.getOpeningFillCount())
+                                .filter(source ->
+                                        source.source() != 0 && source.fillCount() == size.getOpeningFillCount())
                                 .count()
                         >= partition.count());
     }
