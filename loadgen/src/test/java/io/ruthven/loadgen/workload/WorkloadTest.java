@@ -101,7 +101,7 @@ class WorkloadTest {
             assertThat(ids.add(fill.getSourceId() + " " + id)).isTrue();
             switch (format) {
                 case MIXED -> assertThat(id).matches("[!-~]{1,64}");
-                case UUID ->
+                case UUID, MULTI_SOURCE ->
                     assertThat(UUID.fromString(id))
                             .hasToString(id)
                             .returns(4, UUID::version)
