@@ -30,6 +30,7 @@ final class ShardRules {
         this.state = state;
         this.catalogs = state.getCatalogs();
         this.requiredReportCount = requiredReportCount;
+        attachChangeDigests();
     }
 
     /** Without an instrument there has never been a row, so no row has to move. */
@@ -47,6 +48,7 @@ final class ShardRules {
             return Result.ofRejected(Reason.CLUSTER_NOT_EMPTY);
         }
         state.startSharding(start.sliceCount());
+        attachChangeDigests();
         return Result.ofApplied(getPosition());
     }
 
@@ -159,6 +161,13 @@ final class ShardRules {
     private Result applyIfSharded(Function<ShardCatalog, Result> rule) {
         ShardCatalog shards = catalogs.findShards();
         return shards == null ? Result.ofRejected(Reason.NOT_SHARDED) : rule.apply(shards);
+    }
+
+    private void attachChangeDigests() {
+        ShardCatalog shards = catalogs.findShards();
+        if (shards != null) {
+            state.getRecorder().setChangeDigests(shards.getChangeDigests());
+        }
     }
 
     private long getPosition() {

@@ -192,8 +192,12 @@ class OpeningBatchTest {
     private static byte[] extractChanges(StateFixture fixture) {
         ChangeCodec sink = new ChangeCodec(new ByteWriter());
         ChangeExtractor extractor = new ChangeExtractor();
+        // Skips the start of the change digests.
         FillHistory.scanRecords(
-                fixture.history, 1, fixture.machine.getPosition(), record -> extractor.extractChanges(record, sink));
+                fixture.history,
+                fixture.machine.isSharded() ? 3 : 1,
+                fixture.machine.getPosition(),
+                record -> extractor.extractChanges(record, sink));
         return sink.writer().toByteArray();
     }
 

@@ -21,6 +21,7 @@ import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.cut.PartPool;
 import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.history.HistoryEntry;
+import io.ruthven.protocol.history.RecordKind;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.protocol.number.Int128;
 import io.ruthven.protocol.slice.Slices;
@@ -136,9 +137,16 @@ final class StateFixture implements StateListener {
         HistoryCursor cursor = history.openCursor(firstPosition, lastPosition);
         return Stream.generate(cursor::readNext)
                 .takeWhile(Objects::nonNull)
+                .filter(record -> !isChangeChecks(record))
                 .map(record -> record.getPosition() + " "
                         + HexFormat.of().formatHex(record.copy().getBuffer()))
                 .toList();
+    }
+
+    /** Only a sharded cluster has these records. Its checkpoints hold the digests themselves. */
+    private static boolean isChangeChecks(HistoryRecord record) {
+        ByteReader value = new ByteReader(record.getBuffer(), record.getValueOffset(), record.getValueLength());
+        return RecordKind.readTag(value) == RecordKind.CHANGE_CHECKS;
     }
 
     List<String> readRecords() {

@@ -92,10 +92,9 @@ class ShardSafetyTest {
         assertAlteredFeedIsDetected(encodeQuantity(QUANTITY), encodeQuantity(QUANTITY + 1), "its row digest is");
     }
 
-    /** The voters' digest does not cover accounts. */
     @Test
     void copyWithAnAlteredAccountStopsServing() throws IOException {
-        assertAlteredFeedIsDetected("original", "modified", "two other copies have confirmed another piece");
+        assertAlteredFeedIsDetected("original", "modified", "the change digest of its bucket");
     }
 
     @Test

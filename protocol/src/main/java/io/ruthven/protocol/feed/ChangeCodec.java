@@ -22,6 +22,8 @@ public record ChangeCodec(ByteWriter writer) implements ChangeSink {
     /** A delta of usual size in fixed-width fields, which take 3 bytes more than varints and a fraction of their time. */
     private static final int FIXED_DELTA = 5;
 
+    private static final int CHECK = 6;
+
     private static final int FIXED_DELTA_BYTES = 3 * Long.BYTES;
     private static final int DATE_SHIFT = Integer.SIZE;
     private static final int SCALES_SHIFT = Integer.SIZE + Short.SIZE;
@@ -71,6 +73,11 @@ public record ChangeCodec(ByteWriter writer) implements ChangeSink {
         changes.encode(writer.writeByte(ATTRIBUTES).writeVarLong(accountId));
     }
 
+    @Override
+    public void checkChanges(int bucket, int check) {
+        writer.writeByte(CHECK).writeByte(bucket).writeInt(check);
+    }
+
     static void decodeChanges(ByteReader reader, ChangeSink sink) {
         while (reader.hasRemaining()) {
             int tag = reader.readUnsignedByte();
@@ -81,6 +88,7 @@ public record ChangeCodec(ByteWriter writer) implements ChangeSink {
                 case CLEARED_OPENING -> sink.clearOpening(readKey(reader), reader.readUnsignedShort());
                 case ACCOUNT -> sink.putAccount(Account.decode(reader));
                 case ATTRIBUTES -> sink.setAttributes(reader.readVarInt(Integer.MAX_VALUE), Attributes.decode(reader));
+                case CHECK -> sink.checkChanges(reader.readUnsignedByte(), reader.readInt());
                 default -> throw new MalformedDataException("unknown change tag " + tag);
             }
         }

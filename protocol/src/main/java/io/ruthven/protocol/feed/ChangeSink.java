@@ -26,6 +26,12 @@ public interface ChangeSink {
     /** Does {@link Attributes#withChanges} for an existing account. */
     void setAttributes(int accountId, Attributes changes);
 
+    /**
+     * Gives the source's {@link ChangeDigests#getCheck} for the changes of {@code bucket} so far, or {@link
+     * ChangeDigests#START_CHECK}. Only a sink that has had all changes since the start can compare it.
+     */
+    default void checkChanges(int bucket, int check) {}
+
     static int packScales(int quantityScale, int cashScale) {
         return cashScale << Byte.SIZE | quantityScale;
     }

@@ -19,7 +19,9 @@ public enum RecordKind {
     /** State of an amendment chain, which only the state machine reads. */
     CHAIN,
     /** A part of the root of a sharded cut, at the position of the report that confirmed it. It has no key. */
-    CUT_ROOT;
+    CUT_ROOT,
+    /** The check of each bucket's change digest, which precedes the record of a marker on a sharded cluster. It has no key. */
+    CHANGE_CHECKS;
 
     /** Writes the bytes with which a value of this kind starts. */
     public ByteWriter writeTag(ByteWriter value) {
@@ -28,6 +30,7 @@ public enum RecordKind {
             case COMMAND -> value.writeByte(0).writeByte(0);
             case CHAIN -> value.writeByte(0).writeByte(1);
             case CUT_ROOT -> value.writeByte(0).writeByte(3);
+            case CHANGE_CHECKS -> value.writeByte(0).writeByte(4);
         };
     }
 
@@ -42,6 +45,7 @@ public enum RecordKind {
             case 0 -> COMMAND;
             case 1 -> CHAIN;
             case 3 -> CUT_ROOT;
+            case 4 -> CHANGE_CHECKS;
             default -> throw new MalformedDataException("unknown history record tag " + tag);
         };
     }

@@ -5,6 +5,7 @@ import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Attributes;
 import io.ruthven.protocol.cut.AccountEntry;
 import io.ruthven.protocol.cut.RowBatch;
+import io.ruthven.protocol.feed.ChangeDigests;
 import io.ruthven.protocol.feed.ChangeSink;
 import io.ruthven.protocol.slice.RowDigest;
 import io.ruthven.protocol.slice.SliceSummary;
@@ -25,6 +26,9 @@ public final class Slice implements ChangeSink {
     private final RowTable rows;
     private final AccountTable accounts = new AccountTable();
 
+    /** Null unless the slice has had every change since sharding started, or is a copy of one that has. */
+    private @Nullable ChangeDigests changeDigests;
+
     /** Only one thread may access the slices that share {@code pool}. */
     public Slice(PagePool pool) {
         rows = new RowTable(pool);
@@ -33,26 +37,51 @@ public final class Slice implements ChangeSink {
     @Override
     public void addDelta(long key, int tradeDate, int scales, long quantity, long cashHigh, long cashLow) {
         rows.addDelta(key, tradeDate, scales, quantity, cashHigh, cashLow);
+        if (changeDigests != null) {
+            changeDigests.addDelta(key, tradeDate, scales, quantity, cashHigh, cashLow);
+        }
     }
 
     @Override
     public void removeRow(long key) {
         rows.removeRow(key);
+        if (changeDigests != null) {
+            changeDigests.removeRow(key);
+        }
     }
 
     @Override
     public void clearOpening(long key, int epochDay) {
         rows.clearOpening(key, epochDay);
+        if (changeDigests != null) {
+            changeDigests.clearOpening(key, epochDay);
+        }
     }
 
     @Override
     public void putAccount(Account account) {
         accounts.putAccount(account);
+        if (changeDigests != null) {
+            changeDigests.putAccount(account);
+        }
     }
 
     @Override
     public void setAttributes(int accountId, Attributes changes) {
         accounts.setAttributes(accountId, changes);
+        if (changeDigests != null) {
+            changeDigests.setAttributes(accountId, changes);
+        }
+    }
+
+    @Override
+    public void checkChanges(int bucket, int check) {
+        if (check == ChangeDigests.START_CHECK) {
+            changeDigests = changeDigests == null ? new ChangeDigests() : changeDigests;
+        } else if (changeDigests != null && changeDigests.getCheck(bucket) != check) {
+            throw new IllegalStateException("the change digest of its bucket " + bucket + " has the check "
+                    + changeDigests.getCheck(bucket) + ", and the voters' has " + check);
+        }
     }
 
     public @Nullable Balance findBalance(long key) {
@@ -98,6 +127,10 @@ public final class Slice implements ChangeSink {
         return rows;
     }
 
+    void restoreChangeDigests(ChangeDigests digests) {
+        changeDigests = digests;
+    }
+
     /** Requires a slice without accounts. */
     void restoreAccounts(IdSection section) {
         accounts.restoreSection(section);
@@ -106,6 +139,9 @@ public final class Slice implements ChangeSink {
     /** Copies 16 bytes per page of rows. The receiver must render or close the snapshot. */
     public SliceSnapshot takeSnapshot() {
         IdSection currentAccounts = accounts.mergeChanges();
-        return new SliceSnapshot(currentAccounts, rows.takeSnapshot());
+        return new SliceSnapshot(
+                currentAccounts,
+                rows.takeSnapshot(),
+                changeDigests == null ? new ChangeDigests() : changeDigests.copy());
     }
 }

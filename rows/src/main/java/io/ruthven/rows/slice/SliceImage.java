@@ -2,6 +2,7 @@ package io.ruthven.rows.slice;
 
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.Bytes;
+import io.ruthven.protocol.feed.ChangeDigests;
 import io.ruthven.protocol.slice.SliceSummary;
 import io.ruthven.rows.position.CheckpointRows;
 import io.ruthven.rows.section.EntryPart;
@@ -12,7 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The contents of a slice file, encoded in memory: a header, the rows of a checkpoint with their scales, and the
+ * The contents of a slice file, encoded in memory: a header with the change digests, the rows of a checkpoint with their scales, and the
  * accounts. Each is a sequence of length-prefixed blocks. Immutable.
  */
 public final class SliceImage {
@@ -21,11 +22,13 @@ public final class SliceImage {
     private final List<byte[]> rowBlocks;
     private final IdSection accounts;
     private final SliceSummary summary;
+    private final ChangeDigests changeDigests;
 
-    private SliceImage(List<byte[]> rowBlocks, IdSection accounts, SliceSummary summary) {
+    private SliceImage(List<byte[]> rowBlocks, SliceSnapshot snapshot) {
         this.rowBlocks = rowBlocks;
-        this.accounts = accounts;
-        this.summary = summary;
+        this.accounts = snapshot.accounts();
+        this.summary = snapshot.getSummary();
+        this.changeDigests = snapshot.changeDigests();
     }
 
     /** The image does not refer to the pages of {@code snapshot}. {@code yieldCore} runs after each block. */
@@ -35,7 +38,7 @@ public final class SliceImage {
             blocks.add(block.toByteArray());
             yieldCore.run();
         });
-        return new SliceImage(blocks, snapshot.accounts(), snapshot.getSummary());
+        return new SliceImage(blocks, snapshot);
     }
 
     public SliceSummary getSummary() {
@@ -58,6 +61,7 @@ public final class SliceImage {
             throw new IllegalStateException("the encoded rows have " + decoded + "; expected " + summary);
         }
         ByteWriter block = new ByteWriter().writeInt(0).writeVarLong(FORMAT_VERSION);
+        changeDigests.encode(block);
         writeBlock(block, output);
         for (byte[] rows : rowBlocks) {
             output.write(rows);

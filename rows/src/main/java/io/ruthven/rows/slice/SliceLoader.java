@@ -5,6 +5,7 @@ import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.cut.PieceSection;
 import io.ruthven.protocol.cut.RowBatch;
+import io.ruthven.protocol.feed.ChangeDigests;
 import io.ruthven.protocol.slice.SliceSummary;
 import io.ruthven.rows.position.CheckpointRows;
 import io.ruthven.rows.section.IdSection;
@@ -33,6 +34,7 @@ public final class SliceLoader {
             throw new MalformedDataException(
                     "slice file version " + version + " is not supported; expected " + SliceImage.FORMAT_VERSION);
         }
+        slice.restoreChangeDigests(ChangeDigests.decode(header));
         header.requireEnd();
     }
 

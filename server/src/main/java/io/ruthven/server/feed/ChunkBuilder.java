@@ -28,27 +28,32 @@ final class ChunkBuilder implements ChangeSink {
 
     @Override
     public void addDelta(long key, int tradeDate, int scales, long quantity, long cashHigh, long cashLow) {
-        selectBucket(RowKey.getAccountId(key)).addDelta(key, tradeDate, scales, quantity, cashHigh, cashLow);
+        selectAccount(RowKey.getAccountId(key)).addDelta(key, tradeDate, scales, quantity, cashHigh, cashLow);
     }
 
     @Override
     public void removeRow(long key) {
-        selectBucket(RowKey.getAccountId(key)).removeRow(key);
+        selectAccount(RowKey.getAccountId(key)).removeRow(key);
     }
 
     @Override
     public void clearOpening(long key, int epochDay) {
-        selectBucket(RowKey.getAccountId(key)).clearOpening(key, epochDay);
+        selectAccount(RowKey.getAccountId(key)).clearOpening(key, epochDay);
     }
 
     @Override
     public void putAccount(Account account) {
-        selectBucket(account.id()).putAccount(account);
+        selectAccount(account.id()).putAccount(account);
     }
 
     @Override
     public void setAttributes(int accountId, Attributes changes) {
-        selectBucket(accountId).setAttributes(accountId, changes);
+        selectAccount(accountId).setAttributes(accountId, changes);
+    }
+
+    @Override
+    public void checkChanges(int bucket, int check) {
+        selectBucket(bucket).checkChanges(bucket, check);
     }
 
     int getByteCount() {
@@ -72,8 +77,12 @@ final class ChunkBuilder implements ChangeSink {
         return new FeedChunk(start, end, bytes, offsets, event);
     }
 
-    private ChangeCodec selectBucket(int accountId) {
-        ChangeCodec codec = buckets[Slices.getBucket(accountId)];
+    private ChangeCodec selectAccount(int accountId) {
+        return selectBucket(Slices.getBucket(accountId));
+    }
+
+    private ChangeCodec selectBucket(int bucket) {
+        ChangeCodec codec = buckets[bucket];
         byteCountWithoutLastWriter = getByteCount() - codec.writer().getLength();
         lastWriter = codec.writer();
         return codec;

@@ -6,6 +6,7 @@ import io.ruthven.protocol.command.AssignCopy;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.RegisterShard;
 import io.ruthven.protocol.command.RemoveCopy;
+import io.ruthven.protocol.feed.ChangeDigests;
 import io.ruthven.protocol.slice.SliceMap;
 import io.ruthven.rows.collection.PersistentMap;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ public final class ShardCatalog {
     private SliceDurability durability;
     private final SliceAllowances allowances;
     private final HighestKeys highestKeys = new HighestKeys();
+    private final ChangeDigests changeDigests = new ChangeDigests();
     private PersistentMap<Integer, RegisterShard> registrations = new PersistentMap<>();
     private PersistentMap<Long, CutReports> unconfirmedCuts = new PersistentMap<>();
     private RetiredIds instrumentsWithRows = RetiredIds.EMPTY;
@@ -92,6 +94,10 @@ public final class ShardCatalog {
         return allowances;
     }
 
+    public ChangeDigests getChangeDigests() {
+        return changeDigests;
+    }
+
     public HighestKeys getHighestKeys() {
         return highestKeys;
     }
@@ -126,6 +132,7 @@ public final class ShardCatalog {
 
     ShardCatalog copy() {
         ShardCatalog copy = new ShardCatalog(map, allowances.copy());
+        copy.changeDigests.copyFrom(changeDigests);
         copy.highestKeys.copyFrom(highestKeys);
         copy.durability = durability.copy();
         copy.registrations = registrations;
@@ -139,6 +146,7 @@ public final class ShardCatalog {
         durability.encode(writer);
         allowances.encode(writer);
         highestKeys.encode(writer);
+        changeDigests.encode(writer);
         writer.writeList(registrations.values(), RegisterShard::encodeBody);
         writer.writeList(unconfirmedCuts.values(), CutReports::encode);
         instrumentsWithRows.encode(writer);
@@ -150,6 +158,7 @@ public final class ShardCatalog {
         catalog.durability = SliceDurability.decode(reader, map.getSliceCount());
         catalog.allowances.decode(reader);
         catalog.highestKeys.decode(reader);
+        catalog.changeDigests.copyFrom(ChangeDigests.decode(reader));
         reader.readList(input -> (RegisterShard) CommandType.REGISTER_SHARD.decodeBody(input))
                 .forEach(catalog::registerShard);
         reader.readList(CutReports::decode).forEach(catalog::putReports);

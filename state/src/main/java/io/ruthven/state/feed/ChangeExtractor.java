@@ -12,6 +12,7 @@ import io.ruthven.protocol.command.PutAccounts;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.cut.RowKey;
+import io.ruthven.protocol.feed.ChangeDigests;
 import io.ruthven.protocol.feed.ChangeSink;
 import io.ruthven.protocol.feed.FeedEvent;
 import io.ruthven.protocol.history.BatchScales;
@@ -21,6 +22,7 @@ import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.RecordKind;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.protocol.number.Decimals;
+import io.ruthven.protocol.slice.Slices;
 import io.ruthven.rows.position.RowDates;
 import io.ruthven.state.history.HistoryRecord;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +54,9 @@ public final class ChangeExtractor {
         if (kind == RecordKind.FILL) {
             extractFill(record, sink);
             return null;
+        }
+        for (int bucket = 0; kind == RecordKind.CHANGE_CHECKS && bucket < Slices.BUCKET_COUNT; bucket++) {
+            sink.checkChanges(bucket, value.readInt());
         }
         return kind == RecordKind.COMMAND ? extractEntry(record, sink) : null;
     }
@@ -109,6 +114,9 @@ public final class ChangeExtractor {
         if (command instanceof PutAccount put) {
             sink.putAccount(put.account());
             return null;
+        }
+        for (int bucket = 0; type == CommandType.START_SHARDING && bucket < Slices.BUCKET_COUNT; bucket++) {
+            sink.checkChanges(bucket, ChangeDigests.START_CHECK);
         }
         requireVersion4(value.hasRemaining() == FeedEvent.isMarkerType(type), record);
         return new FeedEvent(command, FeedEvent.readDigests(value, value.hasRemaining()));

@@ -2,6 +2,8 @@ package io.ruthven.state.prepare;
 
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.cut.RowKey;
+import io.ruthven.protocol.feed.ChangeDigests;
+import io.ruthven.protocol.feed.ChangeSink;
 import io.ruthven.protocol.history.ChangeDates;
 import io.ruthven.protocol.history.FillTrailer;
 import io.ruthven.protocol.number.Decimals;
@@ -29,6 +31,7 @@ public final class FillEffects implements RecordBatch {
     private final ByteWriter records = new ByteWriter(0);
     private long[] fields = {};
     private long[] digestTerms = {};
+    private long[] changeTerms = {};
     private byte[] buckets = {};
     private FillList fills;
     private int start;
@@ -76,6 +79,7 @@ public final class FillEffects implements RecordBatch {
         if (offset == fields.length) {
             fields = Arrays.copyOf(fields, Math.max(2 * offset, FIELD_COUNT));
             digestTerms = Arrays.copyOf(digestTerms, fields.length / FIELD_COUNT);
+            changeTerms = Arrays.copyOf(changeTerms, digestTerms.length);
             buckets = Arrays.copyOf(buckets, digestTerms.length);
         }
         fields[offset + QUANTITY] = quantity;
@@ -83,6 +87,13 @@ public final class FillEffects implements RecordBatch {
         fields[offset + CASH_LOW] = cashLow;
         digestTerms[offset / FIELD_COUNT] =
                 RowDigest.computeRowTerm(RowKey.pack(accountId, instrumentId), quantity, cashHigh, cashLow);
+        int quantityScale = instruments.getQuantityScale(instrument);
+        int cashScale =
+                quantityScale + instruments.getPriceScale(instrument) + instruments.getMultiplierScale(instrument);
+        changeTerms[offset / FIELD_COUNT] = ChangeDigests.computeDeltaTerm(
+                RowKey.pack(accountId, instrumentId),
+                fills.getEpochDay(end - 1),
+                ChangeSink.packScales(quantityScale, cashScale));
         buckets[offset / FIELD_COUNT] = (byte) Slices.getBucket(accountId);
         fields[offset + INSTRUMENT_AND_RECORD_END] = (long) instrument << Integer.SIZE;
         return true;
@@ -138,6 +149,13 @@ public final class FillEffects implements RecordBatch {
     public void addDigestTerms(BucketDigests digests, int firstIndex, int endIndex) {
         for (int index = firstIndex - start; index < endIndex - start; index++) {
             digests.addTerm(Byte.toUnsignedInt(buckets[index]), digestTerms[index]);
+        }
+    }
+
+    /** Does the same for the change digests. */
+    public void addChangeTerms(ChangeDigests digests, int firstIndex, int endIndex) {
+        for (int index = firstIndex - start; index < endIndex - start; index++) {
+            digests.addTerm(Byte.toUnsignedInt(buckets[index]), changeTerms[index]);
         }
     }
 

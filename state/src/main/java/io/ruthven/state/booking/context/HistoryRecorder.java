@@ -17,6 +17,7 @@ import io.ruthven.protocol.command.InstrumentUnits;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.cut.CutRoot;
+import io.ruthven.protocol.feed.ChangeDigests;
 import io.ruthven.protocol.feed.FeedEvent;
 import io.ruthven.protocol.history.BatchScales;
 import io.ruthven.protocol.history.ChangeDates;
@@ -25,7 +26,9 @@ import io.ruthven.protocol.history.FillTrailer;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.RecordKind;
 import io.ruthven.protocol.number.Decimals;
+import io.ruthven.protocol.slice.Slices;
 import io.ruthven.state.catalog.LogState;
+import io.ruthven.state.feed.ChangeExtractor;
 import io.ruthven.state.history.ChainKeys;
 import io.ruthven.state.history.ChainUpdate;
 import io.ruthven.state.history.FillHistory;
@@ -77,10 +80,21 @@ public final class HistoryRecorder {
     private long lastMarkerPosition;
     private @Nullable PreloadedRecords preloadedRecords;
 
+    /** Null unless shard servers hold the rows. They get each record before the history does. */
+    private @Nullable ChangeDigests changeDigests;
+
+    private final ChangeExtractor extractor = new ChangeExtractor();
+    private final HistoryRecord appended = new HistoryRecord();
+
     public HistoryRecorder(FillHistory history, LogState log, Supplier<long[]> bucketDigests) {
         this.bucketDigests = bucketDigests;
         this.history = history;
         this.log = log;
+    }
+
+    /** Makes every later record update {@code digests}. */
+    public void setChangeDigests(ChangeDigests digests) {
+        changeDigests = digests;
     }
 
     /** Records a command that reserved no identity: an administrative command, or a booking that was not applied. */
@@ -91,10 +105,15 @@ public final class HistoryRecorder {
     /** Only the first chunk of {@code namedRows} is recorded. */
     public void recordCommand(Command command, Result result, String principal, EncodedChanges namedRows) {
         for (Command member : command instanceof Group group ? group.members() : List.of(command)) {
+            boolean isMarker =
+                    result.status() == Status.APPLIED && FeedEvent.isMarkerType(member.getType()) && isSelfContained();
+            if (isMarker && changeDigests != null) {
+                recordChangeChecks(changeDigests);
+            }
             record.clear();
             writeEntryHead(member, result, principal);
             HistoryEntry.writeTail(record, namedRows, 0, false);
-            if (result.status() == Status.APPLIED && FeedEvent.isMarkerType(member.getType()) && isSelfContained()) {
+            if (isMarker) {
                 Arrays.stream(bucketDigests.get()).forEach(record::writeLong);
                 lastMarkerPosition = log.getPosition();
             }
@@ -140,6 +159,9 @@ public final class HistoryRecorder {
     public void recordFills(FillEffects fills, int start, int end, long firstPosition, long stamp) {
         for (int index = start; index < end; index++) {
             maxEpochDay = Math.max(maxEpochDay, fills.getTradeDate(index));
+        }
+        if (changeDigests != null) {
+            fills.addChangeTerms(changeDigests, start, end);
         }
         history.appendBatch(fills, start, end, firstPosition, stamp);
     }
@@ -417,6 +439,15 @@ public final class HistoryRecorder {
         return history.find(hashWrittenKey(keyLength), record.getArray(), 0, keyLength);
     }
 
+    private void recordChangeChecks(ChangeDigests digests) {
+        record.clear();
+        RecordKind.CHANGE_CHECKS.writeTag(record);
+        for (int bucket = 0; bucket < Slices.BUCKET_COUNT; bucket++) {
+            record.writeInt(digests.getCheck(bucket));
+        }
+        appendRecord(NO_DATE, 0);
+    }
+
     private int writeKey(FillId id, int revision) {
         record.clear();
         return ChainKeys.writeKey(record, id, revision).getLength();
@@ -472,6 +503,10 @@ public final class HistoryRecorder {
 
     private void appendBytes(int epochDay, long hash, byte[] bytes, int offset, int keyLength, int length) {
         maxEpochDay = Math.max(maxEpochDay, epochDay);
+        if (changeDigests != null) {
+            appended.wrap(log.getPosition(), epochDay, bytes, offset, keyLength, length - keyLength);
+            extractor.extractChanges(appended, changeDigests);
+        }
         history.append(log.getPosition(), epochDay, hash, bytes, offset, keyLength, length, bytes, 0);
     }
 }
