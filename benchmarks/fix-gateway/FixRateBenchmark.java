@@ -16,6 +16,8 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
@@ -31,9 +33,13 @@ import quickfix.SessionID;
 import quickfix.SessionSettings;
 import quickfix.SocketInitiator;
 
-/** Compares the gateway's booking rate with the rate at which QuickFIX/J alone receives. Argument: an empty directory. */
+/**
+ * Compares the gateway's booking rate with the rate at which QuickFIX/J alone receives. Argument: an empty directory. With the
+ * property {@code sessions}, measures the total rate of that many concurrent gateways instead.
+ */
 public final class FixRateBenchmark {
-    private static final int REPORT_COUNT = 1_000_000;
+    private static final int SESSION_COUNT = Integer.getInteger("sessions", 1);
+    private static final int REPORT_COUNT = SESSION_COUNT == 1 ? 1_000_000 : 200_000;
     private static final int NAME_COUNT = 1000;
     private static final int ROUND_COUNT = 6;
 
@@ -49,6 +55,10 @@ public final class FixRateBenchmark {
                         .join();
             }
             byte[] reports = encodeReports();
+            if (SESSION_COUNT > 1) {
+                measureSessions(directory, cluster.getConfigFile(), reports, client);
+                return;
+            }
             for (int source = 1; source <= ROUND_COUNT; source++) {
                 Path settings = writeSettings(directory, venue.getLocalPort(), source);
                 double aloneRate = measureAlone(settings, venue, reports);
@@ -67,6 +77,35 @@ public final class FixRateBenchmark {
                         aloneRate, gatewayRate, gatewayRate / aloneRate);
             }
         }
+    }
+
+    /** Each gateway has its own client and source. The time includes their starts and stops. */
+    private static void measureSessions(Path directory, Path configFile, byte[] reports, RuthvenClient reader)
+            throws Exception {
+        List<FutureTask<Double>> sessions = new ArrayList<>();
+        long startNs = System.nanoTime();
+        for (int index = 0; index < SESSION_COUNT; index++) {
+            int source = index + 1;
+            sessions.add(new FutureTask<>(() -> {
+                try (RuthvenClient client = RuthvenClient.connect(configFile);
+                        ServerSocket venue = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+                    return measureGateway(writeSettings(directory, venue.getLocalPort(), source), venue, reports, client);
+                }
+            }));
+            new Thread(sessions.get(index)).start();
+        }
+        double minRate = Double.MAX_VALUE;
+        for (FutureTask<Double> session : sessions) {
+            minRate = Math.min(minRate, session.get());
+        }
+        double seconds = (System.nanoTime() - startNs) / 1e9;
+        long bookedCount = reader.getSummary().join().value().sources().stream()
+                .mapToLong(totals -> totals.fillCount())
+                .sum();
+        if (bookedCount != (long) SESSION_COUNT * REPORT_COUNT) {
+            throw new AssertionError("booked " + bookedCount + " reports");
+        }
+        System.out.printf("slowest gateway %.0f/s, total %.0f reports/s%n", minRate, bookedCount / seconds);
     }
 
     private static double measureAlone(Path settings, ServerSocket venue, byte[] reports) throws Exception {
@@ -142,7 +181,7 @@ public final class FixRateBenchmark {
     }
 
     private static Path writeSettings(Path directory, int port, int source) throws Exception {
-        return Files.writeString(directory.resolve("session.cfg"), """
+        return Files.writeString(directory.resolve("session-" + source + ".cfg"), """
                 [SESSION]
                 BeginString=FIX.4.4
                 ConnectionType=initiator
@@ -150,12 +189,13 @@ public final class FixRateBenchmark {
                 SocketConnectPort=%d
                 SenderCompID=FIRM
                 TargetCompID=VENUE
+                SessionQualifier=%d
                 NonStopSession=Y
                 HeartBtInt=30
                 UseDataDictionary=N
                 CheckLatency=N
                 FileStorePath=store-%d
                 RuthvenSource=%d
-                """.formatted(port, source, source));
+                """.formatted(port, source, source, source));
     }
 }
