@@ -13,10 +13,4 @@ sent a later date before its backlog, and closed the date for both.
 - The first rule was "the day after the finished date is unfinished". On Monday that is Saturday, which would keep Friday open every week. Counting only dates with
   bookings fails the other way: a weekday on which only the silent source traded would close. So only idle Saturdays and Sundays are skipped.
 - `eod` reads the statements before the summary. In the other order a source could book and finish between the two reads, and the archive would need a second attempt.
-- The FIX gateway does not send `FinishDate`. A Logout does not show that the venue has no more reports of a date.
-
-## Not built: the ID recipe
-
-Two orders' FIX fills with one ExecID are still told apart by `AliasCheck`, with its known issues and its cost. The cure is an ID that contains the order and
-one code per direction, so that the cluster compares only identity and contents. Open dates and amendments of earlier fills need the old recipe, so `DefineSource`
-must log each recipe with its first date, and the gateway must build an original's ID by the recipe of the original's date. `AliasRules` then serves only replay.
+- A Logout does not show that the venue has no more reports of a date. [fix-id-recipe.md](fix-id-recipe.md) has the FIX gateway's rule.

@@ -6,6 +6,7 @@ import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.IdRecipe;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SourceStatistics;
@@ -13,6 +14,7 @@ import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.RequestFailedException;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -20,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What the gateway needs from a cluster. */
 public interface Cluster {
-    /** The reference position of replicas of release 0.1.0, which do not track it. */
-    long UNKNOWN_POSITION = 0;
-
     /** The client has capacity for this many commands. */
     int MAX_SUBMISSION_COUNT = 4096;
 
@@ -38,16 +37,16 @@ public interface Cluster {
 
     List<Instrument> fetchInstruments();
 
-    /** Returns a position that changes whenever an account or instrument does, or {@link #UNKNOWN_POSITION}. */
+    /** Returns a position that changes whenever an account or instrument does. */
     long fetchReferencePosition();
 
-    /** Returns the booking with this identity, or nothing if no open trade date has it or the cluster may not say. */
+    /** Returns the booking with this identity, or nothing if no open trade date has it. */
     CompletableFuture<Optional<Command>> findBooking(FillId id);
 
-    /**
-     * Returns an entry for each open trade date with bookings of {@code source}, which must be one of the credential's.
-     * Replicas of release 0.1.0 return none.
-     */
+    /** Returns the text of the logged recipe. Requires state machine version 4. */
+    Optional<String> findRecipe(int source, LocalDate tradeDate);
+
+    /** Returns an entry for each open trade date with bookings of {@code source}, which must be one of the credential's. */
     List<SourceStatistics> fetchStatistics(int source);
 
     /** Returns a token that covers every result so far, or null before the first contact. */
@@ -83,28 +82,32 @@ public interface Cluster {
 
             @Override
             public long fetchReferencePosition() {
-                return Futures.awaitResult(client.query(Query.Table.REFERENCE_POSITION)
-                        .handle((answer, failure) -> hasFailedWith(failure, ErrorCode.MALFORMED_REQUEST)
-                                ? UNKNOWN_POSITION
-                                : new ByteReader(answer.value()).readVarLong()));
+                return new ByteReader(Futures.awaitResult(client.query(Query.Table.REFERENCE_POSITION))
+                                .value())
+                        .readVarLong();
             }
 
             @Override
             public CompletableFuture<Optional<Command>> findBooking(FillId id) {
-                return client.getHistoryClient().findFill(id).handle((entry, failure) -> {
-                    // Replicas of release 0.1.0 refuse this query to a gateway.
-                    return hasFailedWith(failure, ErrorCode.FORBIDDEN)
-                            ? Optional.empty()
-                            : entry.map(HistoryEntry::command);
-                });
+                // A credential of another source may not ask. Its booking is then rejected.
+                return client.getHistoryClient()
+                        .findFill(id)
+                        .handle((entry, failure) -> hasFailedWith(failure, ErrorCode.FORBIDDEN)
+                                ? Optional.empty()
+                                : entry.map(HistoryEntry::command));
+            }
+
+            @Override
+            public Optional<String> findRecipe(int source, LocalDate tradeDate) {
+                return Optional.of(Futures.awaitResult(
+                                        client.query(new Query.Recipe(source, (int) tradeDate.toEpochDay())))
+                                .value())
+                        .filter(answer -> answer.length > 0)
+                        .map(answer -> IdRecipe.decode(new ByteReader(answer)).text());
             }
 
             @Override
             public List<SourceStatistics> fetchStatistics(int source) {
-                // Replicas of release 0.1.0 close the connection instead of answering.
-                if (fetchReferencePosition() == UNKNOWN_POSITION) {
-                    return List.of();
-                }
                 return Futures.awaitResult(client.listSources()).value().stream()
                         .filter(statistics -> statistics.source() == source)
                         .toList();

@@ -1,5 +1,9 @@
 package io.ruthven.fix;
 
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quickfix.ApplicationAdapter;
 import quickfix.FieldNotFound;
@@ -12,7 +16,10 @@ import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.NewSeqNo;
 import quickfix.field.NextExpectedMsgSeqNum;
+import quickfix.field.OrigSendingTime;
 import quickfix.field.ResetSeqNumFlag;
+import quickfix.field.SendingTime;
+import quickfix.field.TestReqID;
 import quickfix.field.Text;
 
 /** Follows the session-level messages, to admit a connection's reports and to detect reports that never arrived. */
@@ -24,9 +31,10 @@ final class DropCopyApplication extends ApplicationAdapter {
 
     private final ReportFilter filter;
     private final SequenceStore store;
-    private final boolean trustsGapFills;
+    private final GatewaySettings settings;
     private volatile ReportFilter.@Nullable Connection connection;
     private volatile boolean isStopping;
+    private volatile Instant idleTime = Instant.EPOCH;
 
     /** Whether an earlier connection had logged on in the current sequence. */
     private boolean isResumed;
@@ -34,10 +42,10 @@ final class DropCopyApplication extends ApplicationAdapter {
     /** Whether the latest Logon has ResetSeqNumFlag. */
     private boolean announcesReset;
 
-    DropCopyApplication(ReportFilter filter, SequenceStore store, boolean trustsGapFills) {
+    DropCopyApplication(ReportFilter filter, SequenceStore store, GatewaySettings settings) {
         this.filter = filter;
         this.store = store;
-        this.trustsGapFills = trustsGapFills;
+        this.settings = settings;
     }
 
     /** The venue's day continues after the gateway's own Logout, which therefore does not complete the sequence. */
@@ -45,10 +53,16 @@ final class DropCopyApplication extends ApplicationAdapter {
         isStopping = true;
     }
 
+    /** Returns the last time at which the venue had nothing more to send, and the session had counted its earlier messages. */
+    Instant getIdleTime() {
+        return idleTime;
+    }
+
     @Override
     public void fromAdmin(Message message, SessionID sessionId) throws FieldNotFound, RejectLogon {
         switch (message.getHeader().getString(MsgType.FIELD)) {
             case MsgType.LOGON -> handleLogon(message);
+            case MsgType.HEARTBEAT -> handleHeartbeat(message);
             case MsgType.LOGOUT -> handleLogout(message);
             case MsgType.SEQUENCE_RESET -> handleSequenceReset(message);
             case MsgType.RESEND_REQUEST -> handleResendRequest(message);
@@ -96,6 +110,26 @@ final class DropCopyApplication extends ApplicationAdapter {
         boolean hasNoGap = logout.getHeader().getInt(MsgSeqNum.FIELD) == store.getNextTargetMsgSeqNum();
         if (connection != null && hasNoGap && !isStopping) {
             store.markComplete();
+            if (settings.trustsLogout && store.getPhase() == SessionState.Phase.COMPLETE) {
+                recordIdleTime(logout);
+            }
+        }
+    }
+
+    /** A Logon, a report or the answer to a TestRequest may precede older reports that the venue has queued. */
+    private void handleHeartbeat(Message heartbeat) throws FieldNotFound {
+        if (!heartbeat.isSetField(TestReqID.FIELD)
+                && !heartbeat.getHeader().isSetField(OrigSendingTime.FIELD)
+                && heartbeat.getHeader().getInt(MsgSeqNum.FIELD) == store.getNextTargetMsgSeqNum()) {
+            recordIdleTime(heartbeat);
+        }
+    }
+
+    private void recordIdleTime(Message message) throws FieldNotFound {
+        if (settings.finishTime.isPresent()) {
+            Instant sendingTime =
+                    message.getHeader().getUtcTimeStamp(SendingTime.FIELD).toInstant(ZoneOffset.UTC);
+            idleTime = Collections.min(List.of(sendingTime, Instant.now()));
         }
     }
 
@@ -108,7 +142,7 @@ final class DropCopyApplication extends ApplicationAdapter {
         int first = store.getNextTargetMsgSeqNum();
         int last = reset.getInt(NewSeqNo.FIELD) - 1;
         boolean isGapFill = reset.isSetField(GapFillFlag.FIELD) && reset.getBoolean(GapFillFlag.FIELD);
-        if (current.numbers.findFirstMissing(first) <= last && !(isGapFill && trustsGapFills)) {
+        if (current.numbers.findFirstMissing(first) <= last && !(isGapFill && settings.trustsGapFills)) {
             store.recordGap(first, last, "the venue skipped them with a " + (isGapFill ? "gap fill" : "SequenceReset"));
         }
     }

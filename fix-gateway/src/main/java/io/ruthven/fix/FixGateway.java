@@ -4,6 +4,8 @@ import io.ruthven.client.HistoryToken;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
 import java.io.IOException;
+import java.time.Instant;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -35,6 +37,10 @@ public final class FixGateway {
     private final NameCache names;
     private final ReportBooker booker;
     private final GatewayStore store;
+    private final Optional<DateFinisher> finisher;
+
+    /** The session's idle time before the last commit. */
+    private volatile Instant durableIdleTime = Instant.EPOCH;
 
     /** Fails if the cluster's history has changed, or if the refresh thread has failed. */
     private final CompletableFuture<Boolean> stopRequest = new CompletableFuture<>();
@@ -46,6 +52,7 @@ public final class FixGateway {
         names = new NameCache(settings, cluster);
         booker = new ReportBooker(settings, cluster, names);
         store = new GatewayStore(settings);
+        finisher = settings.finishTime.map(time -> new DateFinisher(settings.source, time, store, cluster));
     }
 
     /** Runs the session until {@link #requestStop} or a failure. Either way, a later run resumes without loss. */
@@ -88,7 +95,7 @@ public final class FixGateway {
         HostRotation hosts = new HostRotation();
         ReportFilter filter =
                 new ReportFilter(pipeline::addReport, hosts::handleDisconnect, settings.logonTimeoutSeconds);
-        DropCopyApplication application = new DropCopyApplication(filter, sequence, settings.trustsGapFills);
+        DropCopyApplication application = new DropCopyApplication(filter, sequence, settings);
         SessionConnector connector = settings.isAcceptor
                 ? new SocketAcceptor(
                         application,
@@ -126,12 +133,12 @@ public final class FixGateway {
             connector.start();
             var unused = refresher.scheduleWithFixedDelay(
                     this::refreshFromCluster, REFRESH_INTERVAL_SECONDS, REFRESH_INTERVAL_SECONDS, TimeUnit.SECONDS);
-            commitUntil(() -> stopRequest.isDone() || pipeline.hasFailed(), sequence, pipeline, monitor);
+            commitUntil(() -> stopRequest.isDone() || pipeline.hasFailed(), application, sequence, pipeline, monitor);
             // Reports arrive until the venue answers the Logout.
             application.markStopping();
             CompletableFuture<Void> logout =
                     CompletableFuture.runAsync(connector::stop, task -> new Thread(task, "fix-logout").start());
-            commitUntil(logout::isDone, sequence, pipeline, monitor);
+            commitUntil(logout::isDone, application, sequence, pipeline, monitor);
         } finally {
             pipeline.stopBlocking();
             connector.stop(true);
@@ -140,14 +147,20 @@ public final class FixGateway {
         sequence.commitAll();
     }
 
-    private static void commitUntil(
-            BooleanSupplier isDone, SequenceStore sequence, ReportPipeline pipeline, ResendMonitor monitor)
+    private void commitUntil(
+            BooleanSupplier isDone,
+            DropCopyApplication application,
+            SequenceStore sequence,
+            ReportPipeline pipeline,
+            ResendMonitor monitor)
             throws InterruptedException {
         long scheduleCheckNs = System.nanoTime();
         while (!isDone.getAsBoolean()) {
             Thread.sleep(COMMIT_INTERVAL_MS);
             if (pipeline.isBatchDue()) {
+                Instant idleTime = application.getIdleTime();
                 sequence.commit();
+                durableIdleTime = idleTime;
                 monitor.checkProgress();
             }
             if (System.nanoTime() - scheduleCheckNs >= 0) {
@@ -157,7 +170,7 @@ public final class FixGateway {
         }
     }
 
-    /** Follows changes of the cluster's history and reference data, and forgets amendments whose original has arrived. */
+    /** Follows changes of the cluster's history and reference data, forgets amendments whose original has arrived, and finishes dates. */
     private void refreshFromCluster() {
         try {
             HistoryToken history = store.findLostHistory(cluster.getHistoryToken(), cluster);
@@ -170,6 +183,7 @@ public final class FixGateway {
             }
             names.reloadNames();
             store.removeResolvedAmendments(booker, cluster);
+            finisher.ifPresent(dates -> dates.finishDates(durableIdleTime));
         } catch (RuntimeException e) {
             LOG.warn("cannot refresh the state of the cluster: {}", e.getMessage());
         } catch (Error e) {

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -59,7 +60,8 @@ public final class GatewaySettings {
     final int resendTimeoutSeconds;
     final int resendChunkSize;
     final int source;
-    final List<Integer> fillIdTags;
+    final Optional<FillIdRecipe> recipe;
+    final Optional<DateFinisher.FinishTime> finishTime;
     final int accountTag;
     final int executionIdLength;
     final Set<Integer> ignoredTags;
@@ -106,14 +108,14 @@ public final class GatewaySettings {
                         text -> text.equals("0") ? Integer.MAX_VALUE : parseInteger(text, Integer.MAX_VALUE))
                 .orElse(DEFAULT_RESEND_CHUNK_SIZE);
         source = readRequired("RuthvenSource", text -> parseInteger(text, FillId.MAX_SOURCE));
-        fillIdTags = readOptional("RuthvenFillIdTags", GatewaySettings::parseFillIdTags)
-                .orElse(List.of(Tags.EXEC_ID, Tags.SIDE));
+        recipe = readOptional("RuthvenFillIdTags", FillIdRecipe::parse);
+        finishTime = readOptional("RuthvenFinishTime", DateFinisher.FinishTime::parse);
         accountTag = readTag("RuthvenAccountTag", Tags.ACCOUNT);
         executionIdLength = readOptional("RuthvenExecIdLength", text -> parseInteger(text, FillId.MAX_TEXT_LENGTH))
                 .orElse(Integer.MAX_VALUE);
         if (executionIdLength != Integer.MAX_VALUE
-                && !fillIdTags.contains(Tags.ORDER_ID)
-                && !fillIdTags.contains(Tags.SECURITY_ID)) {
+                && Collections.disjoint(
+                        recipe.orElse(FillIdRecipe.SIDE_CODES).parts(), List.of(Tags.ORDER_ID, Tags.SECURITY_ID))) {
             throw createError(
                     "RuthvenExecIdLength needs tag 37 or 48 in RuthvenFillIdTags, because a shortened ExecID is not unique");
         }
@@ -252,20 +254,12 @@ public final class GatewaySettings {
         return file.resolveSibling(LocalPaths.parsePath(text));
     }
 
-    private static int parseTag(String text) {
+    static int parseTag(String text) {
         return parseInteger(text.strip(), Integer.MAX_VALUE);
     }
 
     private static List<Integer> parseTags(String text) {
         return Arrays.stream(text.split(",", -1)).map(GatewaySettings::parseTag).toList();
-    }
-
-    private static List<Integer> parseFillIdTags(String text) {
-        List<Integer> tags = parseTags(text);
-        if (!tags.contains(Tags.EXEC_ID)) {
-            throw new IllegalArgumentException("expected a list that includes " + Tags.EXEC_ID);
-        }
-        return tags;
     }
 
     private static Set<Integer> parseIgnoredTags(String text) {

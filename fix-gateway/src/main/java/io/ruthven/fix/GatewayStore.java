@@ -12,9 +12,11 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -69,6 +71,11 @@ public final class GatewayStore {
                 + unclaimed.stream().mapToLong(ReportFiles::countReports).sum();
     }
 
+    /** Reads the directories in the order in which a report moves through them, so that it misses none. */
+    boolean isEmpty() {
+        return countBacklog() == 0 && countUnbooked() == 0 && pending.countReports() == 0 && gaps.countReports() == 0;
+    }
+
     /** Returns the ranges in which reports may have been missed. */
     public List<StoredReport> listGaps() {
         return gaps.readReports();
@@ -94,7 +101,11 @@ public final class GatewayStore {
         ReportBooker booker = new ReportBooker(settings, cluster, new NameCache(settings, cluster));
         booker.enableReplayMode();
         Function<List<StoredReport>, ReportBooker.Remainder> book = reports -> {
-            ReportBooker.Remainder remainder = booker.bookReports(listMessages(reports));
+            Map<Boolean, List<StoredReport>> reportsByRepeat = reports.stream()
+                    .collect(Collectors.partitioningBy(this::needsOperator));
+            ReportBooker.Remainder remainder =
+                    booker.bookReports(listMessages(Objects.requireNonNull(reportsByRepeat.get(false))));
+            remainder.unbooked().addAll(reportsByRepeat.get(true));
             writeReplayHistory(cluster.getHistoryToken());
             return remainder;
         };
@@ -117,6 +128,13 @@ public final class GatewayStore {
         ReportCounts counts = booker.getCounts();
         return new ReportCounts(
                 counts.applied(), counts.duplicate(), counts.skipped(), countUnbooked() + pending.countReports());
+    }
+
+    /** Returns whether a replay could not repeat the check that refused {@code report}. Release 0.3.0 wrote the second reason. */
+    private boolean needsOperator(StoredReport report) {
+        return report.reason().startsWith(RepeatCheck.PROBLEM)
+                || (report.reason().startsWith("may be booked by the previous release")
+                        && Files.exists(settings.getSessionPath("upgrade")));
     }
 
     /** Removes the reports and gaps with these IDs. If any ID is unknown, removes nothing and returns the unknown ones. */

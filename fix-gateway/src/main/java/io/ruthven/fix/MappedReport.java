@@ -1,7 +1,6 @@
 package io.ruthven.fix;
 
 import io.ruthven.protocol.command.AliasCheck;
-import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.FillId;
@@ -14,10 +13,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param candidates the command with the report's own Side code, then for an amendment those with the other codes
  * @param aliasCheck that of the first candidate, or null if the ID has no Side code
+ * @param identifiers those of a fill whose ID has a direction, or else null
  * @param isUnbooked whether the only candidate is a placeholder, which must never apply
  */
 record MappedReport(
-        String message, List<Command> candidates, @Nullable AliasCheck aliasCheck, boolean isUnbooked) {
+        String message,
+        List<Command> candidates,
+        @Nullable AliasCheck aliasCheck,
+        RepeatCheck.@Nullable Identifiers identifiers,
+        boolean isUnbooked) {
     static List<? extends Booking> listMembers(Command command) {
         return command instanceof Group group ? group.members() : List.of((Booking) command);
     }
@@ -25,10 +29,6 @@ record MappedReport(
     /** Returns the first member of the first candidate. */
     Booking getStatedBooking() {
         return listMembers(candidates.get(0)).get(0);
-    }
-
-    boolean isAliasedAmendment() {
-        return aliasCheck != null && getStatedBooking() instanceof Amendment;
     }
 
     /** Returns {@code id}, which is that of a fill or an original of this report, with each other Side code. */

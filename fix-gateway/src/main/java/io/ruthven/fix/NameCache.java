@@ -9,6 +9,7 @@ import org.slf4j.LoggerFactory;
 final class NameCache {
     private static final Logger LOG = LoggerFactory.getLogger(NameCache.class);
     private static final long MIN_RELOAD_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long UNKNOWN_POSITION = -1;
 
     private final GatewaySettings settings;
     private final Cluster cluster;
@@ -40,7 +41,7 @@ final class NameCache {
     /** Makes the names include every change that the cluster acknowledged before this call, or throws. */
     void synchronizeNames() {
         long position = cluster.fetchReferencePosition();
-        if (position != referencePosition || position == Cluster.UNKNOWN_POSITION) {
+        if (position != referencePosition) {
             synchronized (this) {
                 names = loadNames();
                 referencePosition = position;
@@ -64,7 +65,7 @@ final class NameCache {
             names = loadNames();
         } catch (RuntimeException e) {
             // No batch may use the previous maps.
-            referencePosition = Cluster.UNKNOWN_POSITION;
+            referencePosition = UNKNOWN_POSITION;
             LOG.warn("cannot reload account names and symbols: {}", e.getMessage());
         }
         loadedNs = System.nanoTime();

@@ -19,15 +19,14 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the originals of the amendments in one batch. A fill's ID contains its Side as the venue sent it, and a venue may
- * amend a short sale as a plain sale, so an amendment has candidate commands for each Side code of its direction.
+ * Finds the originals of the amendments in one batch. A venue may amend a short sale as a plain sale, so under a recipe
+ * with tag 54 an amendment has candidate commands for each Side code of its direction. Otherwise only those of groups are looked up.
  */
 final class OriginalResolver {
     private static final Logger LOG = LoggerFactory.getLogger(OriginalResolver.class);
@@ -69,20 +68,6 @@ final class OriginalResolver {
         return commands;
     }
 
-    /** Follows {@link #selectCommands}, and returns the new fills of the batch that are booked under another Side code. */
-    Set<FillId> findAliasedFills() {
-        List<BatchBooking> fills = batchBookings.values().stream()
-                .filter(entry -> entry.booking() instanceof Fill)
-                .toList();
-        fills.forEach(fill ->
-                reports.get(fill.reportIndex()).listAliases(fill.booking().id()).forEach(this::startLookup));
-        return fills.stream()
-                .filter(this::followsAlias)
-                .map(fill -> fill.booking().id())
-                .filter(id -> findLoggedBooking(id).isEmpty())
-                .collect(Collectors.toSet());
-    }
-
     /** Returns false if {@code command} is an amendment of an unknown booking. */
     boolean hasOriginal(Command command) {
         Amendment amendment = findAmendment(command);
@@ -100,7 +85,7 @@ final class OriginalResolver {
     }
 
     /** Returns whether the cluster has a booking with the identity of {@code command}. */
-    boolean isLogged(Command command) {
+    private boolean isLogged(Command command) {
         return findLoggedBooking(getId(command)).isPresent();
     }
 

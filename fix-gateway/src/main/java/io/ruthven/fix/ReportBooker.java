@@ -1,23 +1,26 @@
 package io.ruthven.fix;
 
+import io.ruthven.protocol.command.AliasCheck;
 import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Command;
-import io.ruthven.protocol.command.CommandType;
-import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
-import java.io.IOException;
+import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,22 +32,11 @@ final class ReportBooker {
     private static final Logger LOG = LoggerFactory.getLogger(ReportBooker.class);
     private static final long RETRY_DELAY_MS = 100;
 
-    /** What replicas answer to a command whose checks need a later state machine version. */
-    private static final Set<Reason> VERSION_REASONS =
-            Set.of(Reason.VERSION_NOT_ACTIVE, Reason.UNSUPPORTED_VERSION, Reason.MALFORMED);
-
     /** The reports of a batch that have had no effect. */
     record Remainder(List<StoredReport> unbooked, List<StoredReport> pending) {}
 
-    private enum Handling {
-        NORMAL,
-        /** An older form of the command would book its fill again, or could amend another order's. */
-        NEEDS_ALIAS_CHECK,
-        /** The report is unbooked already, and the command only records its position. */
-        UNBOOKED
-    }
-
-    private record ResolvedReport(String message, Command command, Handling handling) {}
+    /** If {@code isUnbooked}, the report is stored already, and the command only records its position. */
+    private record ResolvedReport(String message, Command command, boolean isUnbooked) {}
 
     private record Submission(ResolvedReport report, CompletableFuture<Result> result) {}
 
@@ -52,9 +44,9 @@ final class ReportBooker {
     private final Cluster cluster;
     private final NameCache names;
     private final IdentityGuard identityGuard;
-    private final UpgradeGuard upgradeGuard;
     private final ExchangeRegistry exchanges;
-    private final UnbookedRepeats unbookedRepeats;
+    private final RecipeCache recipes;
+    private final RepeatCheck repeats = new RepeatCheck();
     private final AtomicLong appliedCount = new AtomicLong();
     private final AtomicLong duplicateCount = new AtomicLong();
     private final AtomicLong skippedCount = new AtomicLong();
@@ -62,22 +54,13 @@ final class ReportBooker {
     private final AtomicLong cancelledCount = new AtomicLong();
     private volatile boolean isReplay;
 
-    /** The highest state machine version whose commands the cluster has accepted. */
-    private int acceptedVersion = 1;
-
-    /** The cluster has refused a command of a later version during the current chunk. */
-    private volatile int maxVersion = Integer.MAX_VALUE;
-
-    ReportBooker(GatewaySettings settings, Cluster cluster, NameCache names) throws IOException {
+    ReportBooker(GatewaySettings settings, Cluster cluster, NameCache names) {
         this.settings = settings;
         this.cluster = cluster;
         this.names = names;
         identityGuard = new IdentityGuard(settings, cluster);
-        upgradeGuard = new UpgradeGuard(settings, cluster);
         exchanges = new ExchangeRegistry(settings);
-        unbookedRepeats = new UnbookedRepeats(
-                new StoreLayout(settings).openDirectory(StoreLayout.UNBOOKED),
-                messages -> mapReports(messages, new ArrayList<>()));
+        recipes = new RecipeCache(settings.source, cluster, identityGuard);
     }
 
     /** Ends each wait with an exception after the client's timeout. */
@@ -101,22 +84,23 @@ final class ReportBooker {
             return true;
         });
         Remainder remainder = new Remainder(new ArrayList<>(), new ArrayList<>());
-        List<MappedReport> reports = mapReports(messages, remainder.unbooked());
-        if (!remainder.unbooked().isEmpty() && names.reloadNames()) {
-            // A map file may have gained their names since the last load.
-            remainder.unbooked().clear();
-            reports = mapReports(messages, remainder.unbooked());
-        }
+        List<MappedReport> reports = retryRequest("cannot log the ID recipe", () -> {
+            List<MappedReport> mapped = mapReports(messages, remainder.unbooked());
+            // A map file may have gained the unknown names since the last load.
+            return !remainder.unbooked().isEmpty() && names.reloadNames()
+                    ? mapReports(messages, remainder.unbooked())
+                    : mapped;
+        });
         skippedCount.addAndGet(messages.size()
                 - reports.stream().filter(report -> !report.isUnbooked()).count()
                 - remainder.unbooked().size());
         exchanges.persistChanges();
         for (int start = 0; start < reports.size(); ) {
             List<MappedReport> chunk = reports.subList(start, findChunkEnd(reports, start));
-            bookResolvedReports(
-                    retryRequest(
+            awaitResults(
+                    submitReports(retryRequest(
                             "cannot look up the originals of fills and amendments",
-                            () -> resolveReports(chunk, remainder)),
+                            () -> resolveReports(chunk, remainder))),
                     remainder);
             start += chunk.size();
         }
@@ -140,13 +124,6 @@ final class ReportBooker {
     private List<ResolvedReport> resolveReports(List<MappedReport> chunk, Remainder remainder) {
         OriginalResolver resolver = new OriginalResolver(cluster, chunk);
         List<Command> commands = resolver.selectCommands();
-        Set<FillId> aliasedIds =
-                acceptedVersion < CommandType.ALIASED_GROUP.getMinVersion() ? resolver.findAliasedFills() : Set.of();
-        UnbookedRepeats.Index chunkRepeats = UnbookedRepeats.Index.fromReports(chunk.stream()
-                .filter(report -> aliasedIds.contains(report.getStatedBooking().id())));
-        List<UnbookedRepeats.Index> earlierRepeats = chunk.stream().anyMatch(MappedReport::isAliasedAmendment)
-                ? unbookedRepeats.loadIndexes(remainder.unbooked())
-                : List.of();
         List<ResolvedReport> resolved = new ArrayList<>(chunk.size());
         List<StoredReport> refused = new ArrayList<>();
         for (int index = 0; index < chunk.size(); index++) {
@@ -155,43 +132,20 @@ final class ReportBooker {
             Optional<String> refusal = report.isUnbooked()
                     ? Optional.empty()
                     : resolver.findMismatch(report, command)
-                            .or(() -> findAmbiguity(resolver, report, command, earlierRepeats))
-                            .or(() -> upgradeGuard.findRefusal(report));
+                            .or(() -> Optional.ofNullable(report.identifiers()).flatMap(repeats::findRefusal));
             refusal.ifPresent(reason -> refused.add(new StoredReport(report.message(), reason)));
             if (report.isUnbooked() || refusal.isPresent()) {
                 if (report.getStatedBooking() instanceof Amendment) {
-                    resolved.add(
-                            new ResolvedReport(report.message(), createRejectedAttempt(command), Handling.UNBOOKED));
+                    resolved.add(new ResolvedReport(report.message(), createRejectedAttempt(command), true));
                 }
             } else if (resolver.awaitsGroup(command)) {
-                resolved.add(new ResolvedReport(report.message(), createRejectedAttempt(command), Handling.NORMAL));
+                resolved.add(new ResolvedReport(report.message(), createRejectedAttempt(command), false));
             } else {
-                resolved.add(new ResolvedReport(
-                        report.message(),
-                        report.addAliasCheck(command),
-                        aliasedIds.contains(report.getStatedBooking().id())
-                                        || findAmbiguity(resolver, report, command, List.of(chunkRepeats))
-                                                .isPresent()
-                                ? Handling.NEEDS_ALIAS_CHECK
-                                : Handling.NORMAL));
+                resolved.add(new ResolvedReport(report.message(), report.addAliasCheck(command), false));
             }
         }
         remainder.unbooked().addAll(refused);
         return resolved;
-    }
-
-    /** Returns a refusal if {@code command} has a booked original, but {@code report} may amend one of {@code repeats}. */
-    private static Optional<String> findAmbiguity(
-            OriginalResolver resolver, MappedReport report, Command command, List<UnbookedRepeats.Index> repeats) {
-        if (!report.isAliasedAmendment()) {
-            return Optional.empty();
-        }
-        return repeats.stream()
-                .flatMap(index -> index.findOtherOriginal(report, command).stream())
-                .findFirst()
-                .filter(id -> resolver.hasOriginal(command) && !resolver.isLogged(command))
-                .map(id -> "may amend the unbooked fill " + id.text()
-                        + ", whose ExecID is booked with another Side code; resolve that fill, and replay");
     }
 
     /**
@@ -202,23 +156,6 @@ final class ReportBooker {
         List<Booking> legs = new ArrayList<>(MappedReport.listMembers(amendment));
         legs.add(1, legs.get(0));
         return new Group(legs.subList(0, Math.min(legs.size(), Group.MAX_MEMBER_COUNT)));
-    }
-
-    private void bookResolvedReports(List<ResolvedReport> reports, Remainder remainder) {
-        maxVersion = Integer.MAX_VALUE;
-        List<ResolvedReport> unsent = new ArrayList<>();
-        for (ResolvedReport report : reports) {
-            Command command = report.handling() == Handling.NEEDS_ALIAS_CHECK
-                    ? report.command()
-                    : downgradeCommand(report.command(), maxVersion);
-            unsent.add(new ResolvedReport(report.message(), command, report.handling()));
-            // A command that the cluster's version lacks is submitted again in an older form, before any later one.
-            if (command.getMinVersion() > acceptedVersion) {
-                awaitResults(submitReports(unsent), remainder);
-                unsent.clear();
-            }
-        }
-        awaitResults(submitReports(unsent), remainder);
     }
 
     /**
@@ -240,13 +177,12 @@ final class ReportBooker {
         if (!resolver.hasOriginal(candidate)) {
             return Optional.of(pending);
         }
-        Optional<String> mismatch = resolver.findMismatch(reports.get(0), candidate)
-                .or(() -> findAmbiguity(resolver, reports.get(0), candidate, unbookedRepeats.loadIndexes(List.of())));
+        Optional<String> mismatch = resolver.findMismatch(reports.get(0), candidate);
         if (mismatch.isPresent()) {
             return Optional.of(new StoredReport(pending.message(), mismatch.get()));
         }
         Command command = reports.get(0).addAliasCheck(candidate);
-        Result result = resubmitOlderForms(command, Futures.awaitResult(cluster.submit(command)));
+        Result result = Futures.awaitResult(cluster.submit(command));
         if (result.reason() == Reason.PENDING || result.status() == Status.UNKNOWN) {
             return Optional.of(pending);
         }
@@ -280,9 +216,31 @@ final class ReportBooker {
         }
     }
 
-    /** Returns the reports that change a position, and adds those that cannot be mapped to {@code unmapped}. An unmapped amendment is also returned, as a placeholder. */
+    /** Returns the reports that change a position, with the logged recipes of their dates. Replaces the contents of {@code unmapped}. */
     private List<MappedReport> mapReports(List<String> messages, List<StoredReport> unmapped) {
-        ReportMapper mapper = new ReportMapper(settings, names.getNames(), exchanges);
+        while (true) {
+            Map<LocalDate, FillIdRecipe> usedRecipes = new HashMap<>();
+            unmapped.clear();
+            List<MappedReport> reports =
+                    mapWithRecipes(messages, unmapped, date -> usedRecipes.computeIfAbsent(date, recipes::getRecipe));
+            Set<LocalDate> dates = new HashSet<>();
+            for (MappedReport report : reports) {
+                if (!report.isUnbooked()) {
+                    dates.add(report.getStatedBooking().id().tradeDate());
+                    dates.add(AliasCheck.getAliasedId(report.getStatedBooking()).tradeDate());
+                }
+            }
+            dates.forEach(recipes::bindDate);
+            if (dates.stream().allMatch(date -> recipes.getRecipe(date).equals(usedRecipes.get(date)))) {
+                return reports;
+            }
+        }
+    }
+
+    /** An amendment that is added to {@code unmapped} is also returned, as a placeholder. */
+    private List<MappedReport> mapWithRecipes(
+            List<String> messages, List<StoredReport> unmapped, Function<LocalDate, FillIdRecipe> recipesByDate) {
+        ReportMapper mapper = new ReportMapper(settings, names.getNames(), exchanges, recipesByDate);
         List<MappedReport> reports = new ArrayList<>(messages.size());
         for (String message : messages) {
             try {
@@ -290,7 +248,7 @@ final class ReportBooker {
             } catch (UnbookableReportException e) {
                 unmapped.add(new StoredReport(message, String.valueOf(e.getMessage())));
                 if (e.placeholders != null) {
-                    reports.add(new MappedReport(message, List.of(e.placeholders), null, true));
+                    reports.add(new MappedReport(message, List.of(e.placeholders), null, null, true));
                 }
             }
         }
@@ -328,16 +286,9 @@ final class ReportBooker {
     /** Returns false if a retry can still decide the outcome. */
     private boolean tryCountResult(Submission submission, Remainder remainder) {
         Result result = Futures.awaitResult(submission.result());
-        if (submission.report().handling() == Handling.UNBOOKED) {
+        if (submission.report().isUnbooked()) {
             return isFinal(result);
         }
-        if (result.isSuccess()) {
-            acceptedVersion =
-                    Math.max(acceptedVersion, submission.report().command().getMinVersion());
-        }
-        result = submission.report().handling() == Handling.NEEDS_ALIAS_CHECK && lacksVersion(result)
-                ? Result.ofRejected(Reason.AMBIGUOUS_ALIAS)
-                : resubmitOlderForms(submission.report().command(), result);
         if (result.isSuccess()) {
             identityGuard.recordSettings();
         }
@@ -364,22 +315,8 @@ final class ReportBooker {
         return true;
     }
 
-    /** Returns {@code result}, unless it shows that the cluster's version lacks {@code command}. */
-    private Result resubmitOlderForms(Command command, Result result) {
-        if (!lacksVersion(result) || command.getMinVersion() == 1) {
-            return result;
-        }
-        maxVersion = command.getMinVersion() - 1;
-        Command olderForm = downgradeCommand(command, command.getMinVersion() - 1);
-        return resubmitOlderForms(olderForm, Futures.awaitResult(cluster.submit(olderForm)));
-    }
-
     private static boolean isFinal(Result result) {
         return result.status() != Status.UNKNOWN || result.reason() == Reason.DATE_CLOSED;
-    }
-
-    private static boolean lacksVersion(Result result) {
-        return result.status() == Status.REJECTED && VERSION_REASONS.contains(result.reason());
     }
 
     private void awaitRetry(String problem, boolean isRetriable) {
@@ -388,15 +325,5 @@ final class ReportBooker {
         }
         LOG.warn("{}; retrying", problem);
         Futures.awaitDelay(RETRY_DELAY_MS);
-    }
-
-    private static Command downgradeCommand(Command command, int version) {
-        if (command.getMinVersion() <= version) {
-            return command;
-        }
-        List<Booking> members = MappedReport.listMembers(command).stream()
-                .<Booking>map(member -> member instanceof Amendment amendment ? amendment.downgradeTo(version) : member)
-                .toList();
-        return members.size() == 1 ? members.get(0) : new Group(members);
     }
 }

@@ -19,7 +19,7 @@ record ReportChecks(Set<Integer> ignoredTags) {
             List.of(11, 14, 19, 32, 37, 39, 48, 63, 64, 207, 231, 381, 614, 762, 854);
 
     /** What venues send for an ID that they do not state. */
-    static final Set<String> ABSENT_IDS = Set.of("0", "NONE");
+    private static final Set<String> ABSENT_IDS = Set.of("0", "NONE");
 
     /** The OrdStatus values of FIX 4.2 and 4.4, except New, Pending New and Rejected. */
     private static final Set<String> EXECUTED_STATUSES =
@@ -39,6 +39,17 @@ record ReportChecks(Set<Integer> ignoredTags) {
     /** Returns whether the report has {@code tag}, and the venue uses it in its standard sense. */
     boolean isStated(FieldList fields, int tag) {
         return fields.hasTag(tag) && !ignoredTags.contains(tag);
+    }
+
+    /** Returns an empty string if the report states no ID in {@code tag}. */
+    static String findId(FieldList fields, int tag) {
+        String id = fields.findText(tag);
+        return ABSENT_IDS.contains(id) ? "" : id;
+    }
+
+    /** Like {@link #findId}, but an ignored tag states none. */
+    String findStatedId(FieldList fields, int tag) {
+        return ignoredTags.contains(tag) ? "" : findId(fields, tag);
     }
 
     /** Venues send 0 for a number that they do not state. */

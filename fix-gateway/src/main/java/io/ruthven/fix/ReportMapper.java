@@ -1,5 +1,8 @@
 package io.ruthven.fix;
 
+import static io.ruthven.fix.FillIdRecipe.BUY_SIDES;
+import static io.ruthven.fix.FillIdRecipe.SELL_SIDES;
+
 import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.Sha256;
 import io.ruthven.protocol.command.AliasCheck;
@@ -24,7 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.StringJoiner;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quickfix.MessageUtils;
@@ -48,12 +51,6 @@ final class ReportMapper {
 
     /** Cancel and business rejects, news, email, quote and mass action acknowledgements and status never carry a trade. */
     private static final Set<String> INFORMATIONAL_TYPES = Set.of("9", "j", "B", "C", "b", "r", "BZ", "f", "h");
-
-    /** Buy and buy minus. */
-    private static final List<String> BUY_SIDES = List.of("1", "3");
-
-    /** Sell, sell short, sell short exempt and sell plus. */
-    private static final List<String> SELL_SIDES = List.of("2", "5", "6", "4");
 
     private static final String SIDE_AS_DEFINED = "B";
     private static final String SIDE_OPPOSITE = "C";
@@ -91,10 +88,16 @@ final class ReportMapper {
     private final GatewaySettings settings;
     private final NameDirectory names;
     private final ExchangeRegistry exchanges;
+    private final Function<LocalDate, FillIdRecipe> recipes;
     private final ReportChecks checks;
     private final MessageDigest orderDigest = Sha256.createDigest();
 
-    ReportMapper(GatewaySettings settings, NameDirectory names, ExchangeRegistry exchanges) {
+    ReportMapper(
+            GatewaySettings settings,
+            NameDirectory names,
+            ExchangeRegistry exchanges,
+            Function<LocalDate, FillIdRecipe> recipes) {
+        this.recipes = recipes;
         this.settings = settings;
         this.names = names;
         this.exchanges = exchanges;
@@ -143,7 +146,7 @@ final class ReportMapper {
     }
 
     /** Returns {@code wrapper} itself unless it is an XML message. */
-    static FieldList unwrapMessage(FieldList wrapper) {
+    private static FieldList unwrapMessage(FieldList wrapper) {
         if (!wrapper.getText(Tags.MSG_TYPE).equals(XML_MESSAGE)) {
             return wrapper;
         }
@@ -190,13 +193,18 @@ final class ReportMapper {
         LocalDate tradeDate = getTradeDate(body);
         try {
             List<Command> candidates = new ArrayList<>(1);
-            for (IdSides sides : listIdSides(action, body)) {
+            for (IdSides sides : listIdSides(action, body, tradeDate)) {
                 candidates.add(
                         isGroup
                                 ? mapLegs(action, body, tradeDate, sides)
                                 : createTrade(action, new TradeFields(body, body, 0, tradeDate), sides));
             }
-            return Optional.of(new MappedReport(message, candidates, createAliasCheck(action, body, isCopy), false));
+            return Optional.of(new MappedReport(
+                    message,
+                    candidates,
+                    createAliasCheck(action, body, tradeDate, isCopy),
+                    action == Action.FILL ? createIdentifiers(body, candidates.get(0)) : null,
+                    false));
         } catch (UnbookableReportException e) {
             e.placeholders = action == Action.FILL ? null : createPlaceholders(action, body, tradeDate, isGroup);
             throw e;
@@ -206,11 +214,12 @@ final class ReportMapper {
     private @Nullable Group createPlaceholders(Action action, FieldList body, LocalDate tradeDate, boolean isGroup) {
         try {
             List<Cancel> cancels = new ArrayList<>();
+            String side = recipes.apply(tradeDate).convertSide(body.findText(Tags.SIDE));
             for (FieldList terms : isGroup ? body.getGroup(Tags.NO_LEGS, Tags.LEG_SYMBOL) : List.of(body)) {
                 TradeFields trade = new TradeFields(body, terms, isGroup ? cancels.size() + 1 : 0, tradeDate);
                 cancels.add(new Cancel(
-                        createId(trade, tradeDate, getExecutionId(action, body), ""),
-                        createId(trade, tradeDate, shortenId(body.getText(Tags.EXEC_REF_ID)), ""),
+                        createId(trade, tradeDate, getExecutionId(action, body), side),
+                        createId(trade, tradeDate, shortenId(body.getText(Tags.EXEC_REF_ID)), side),
                         0,
                         0,
                         false,
@@ -222,43 +231,61 @@ final class ReportMapper {
         }
     }
 
-    /** Returns the codes with the direction of the report's Side, or none if the ID has no such code. */
-    private List<String> listEquivalentSides(FieldList body) {
-        String side = body.findText(Tags.SIDE);
-        List<String> sides = BUY_SIDES.contains(side) ? BUY_SIDES : SELL_SIDES;
-        return settings.fillIdTags.contains(Tags.SIDE) && sides.contains(side) ? sides : List.of();
+    /** Returns the date of the ID that an {@link AliasCheck} concerns: a fill's own, or that of an amendment's original. */
+    private LocalDate getOriginalDate(Action action, FieldList body, LocalDate tradeDate) {
+        return action != Action.FILL && body.hasTag(settings.originalTradeDateTag)
+                ? body.getDate(settings.originalTradeDateTag)
+                : tradeDate;
     }
 
-    private List<IdSides> listIdSides(Action action, FieldList body) {
+    private List<IdSides> listIdSides(Action action, FieldList body, LocalDate tradeDate) {
         String side = body.findText(Tags.SIDE);
-        IdSides stated = new IdSides(side, side);
-        if (action == Action.FILL) {
+        FillIdRecipe originalRecipe = recipes.apply(getOriginalDate(action, body, tradeDate));
+        IdSides stated = new IdSides(recipes.apply(tradeDate).convertSide(side), originalRecipe.convertSide(side));
+        if (action == Action.FILL || !originalRecipe.hasAliases()) {
             return List.of(stated);
         }
         List<IdSides> candidates = new ArrayList<>(List.of(stated));
-        List<String> sides = listEquivalentSides(body);
-        sides.forEach(original -> candidates.add(new IdSides(side, original)));
+        List<String> sides = FillIdRecipe.listEquivalentSides(side);
+        sides.forEach(original -> candidates.add(new IdSides(stated.own(), original)));
         sides.forEach(original -> candidates.add(new IdSides(original, original)));
         sides.forEach(own -> sides.forEach(original -> candidates.add(new IdSides(own, original))));
         return candidates.stream().distinct().toList();
     }
 
-    private @Nullable AliasCheck createAliasCheck(Action action, FieldList body, boolean isCopy) {
-        String codes = String.join("", listEquivalentSides(body));
-        if (codes.isEmpty()) {
+    private RepeatCheck.@Nullable Identifiers createIdentifiers(FieldList body, Command fill) {
+        FillId id = MappedReport.listMembers(fill).get(0).id();
+        FillIdRecipe recipe = recipes.apply(id.tradeDate());
+        if (!recipe.parts().contains(FillIdRecipe.DIRECTION)) {
+            return null;
+        }
+        return new RepeatCheck.Identifiers(
+                body.getText(Tags.EXEC_ID) + ":" + recipe.convertSide(body.getText(Tags.SIDE)) + ":" + id.getEpochDay(),
+                id,
+                checks.findStatedId(body, Tags.ORDER_ID),
+                checks.findStatedId(body, Tags.CL_ORD_ID),
+                checks.isNonZero(body, Tags.CUM_QTY)
+                        ? body.getDecimal(Tags.CUM_QTY).stripTrailingZeros().toString()
+                        : "");
+    }
+
+    private @Nullable AliasCheck createAliasCheck(Action action, FieldList body, LocalDate tradeDate, boolean isCopy) {
+        FillIdRecipe recipe = recipes.apply(getOriginalDate(action, body, tradeDate));
+        List<String> codes = FillIdRecipe.listEquivalentSides(body.findText(Tags.SIDE));
+        if (!recipe.hasAliases() || codes.isEmpty()) {
             return null;
         }
         boolean isFill = action == Action.FILL;
         // ClOrdID changes whenever an order is replaced, so it cannot link an amendment to its fill.
         Optional<Integer> orderTag = (isFill ? Stream.of(Tags.ORDER_ID, Tags.CL_ORD_ID) : Stream.of(Tags.ORDER_ID))
-                .filter(tag -> checks.isStated(body, tag) && !ReportChecks.ABSENT_IDS.contains(body.findText(tag)))
+                .filter(tag -> !checks.findStatedId(body, tag).isEmpty())
                 .findFirst();
-        boolean isOrderInId = orderTag.filter(settings.fillIdTags::contains).isPresent();
-        int ownCodeIndex = getSideIndex(body, getExecutionId(action, body));
+        boolean isOrderInId = orderTag.filter(recipe.parts()::contains).isPresent();
+        int ownCodeIndex = recipes.apply(tradeDate).findSideIndex(body, getExecutionId(action, body));
         return new AliasCheck(
-                isFill ? ownCodeIndex : getSideIndex(body, shortenId(body.getText(Tags.EXEC_REF_ID))),
+                isFill ? ownCodeIndex : recipe.findSideIndex(body, shortenId(body.getText(Tags.EXEC_REF_ID))),
                 ownCodeIndex,
-                codes,
+                String.join("", codes),
                 orderTag.isEmpty() || isOrderInId ? AliasCheck.UNKNOWN_ORDER : hashOrder(body, orderTag.get()),
                 isFill && checks.isStated(body, Tags.CUM_QTY)
                         ? Double.hashCode(body.getDecimal(Tags.CUM_QTY).doubleValue())
@@ -266,14 +293,6 @@ final class ReportMapper {
                 // Every report that the session has missed is flagged as a copy, so the flag counts only without an
                 // order.
                 !isFill || isOrderInId || (isCopy && orderTag.isEmpty()));
-    }
-
-    private int getSideIndex(FieldList body, String executionId) {
-        int index = 0;
-        for (int tag : settings.fillIdTags.subList(0, settings.fillIdTags.indexOf(Tags.SIDE))) {
-            index += (tag == Tags.EXEC_ID ? executionId : body.getText(tag)).length() + 1;
-        }
-        return index;
     }
 
     /** Nothing refers to a cancel, whose shortened ExecID could equal its original's. */
@@ -328,7 +347,7 @@ final class ReportMapper {
             return new Fill(id, createExecution(trade));
         }
         boolean isDateAssumed = !body.hasTag(settings.originalTradeDateTag);
-        LocalDate originalDate = isDateAssumed ? tradeDate : body.getDate(settings.originalTradeDateTag);
+        LocalDate originalDate = getOriginalDate(action, body, tradeDate);
         FillId originalId = createId(trade, originalDate, shortenId(body.getText(Tags.EXEC_REF_ID)), sides.original());
         if (action == Action.CORRECT) {
             return new Correction(id, originalId, createExecution(trade), isDateAssumed);
@@ -360,18 +379,8 @@ final class ReportMapper {
     }
 
     private FillId createId(TradeFields trade, LocalDate date, String executionId, String side) {
-        StringJoiner text = new StringJoiner(":", "", trade.isLeg() ? "#" + trade.legNumber() : "");
-        for (int tag : settings.fillIdTags) {
-            if (tag == Tags.EXEC_ID) {
-                text.add(executionId);
-            } else {
-                text.add(
-                        tag == Tags.SIDE && !side.isEmpty()
-                                ? side
-                                : trade.body().getText(tag));
-            }
-        }
-        return new FillId(date, settings.source, text.toString());
+        String text = recipes.apply(date).formatId(trade.body(), executionId, side);
+        return new FillId(date, settings.source, trade.isLeg() ? text + "#" + trade.legNumber() : text);
     }
 
     /** Returns nothing if the ID would be too long, so that no such leg can exist. */

@@ -232,7 +232,7 @@ class FixSessionTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
+    @ValueSource(ints = {3, 4})
     void firstReportAfterAReassignmentUsesTheNewInstrument(int version) throws Exception {
         cluster.version = version;
         try (ScriptedVenue venue = startSession(1)) {

@@ -2,6 +2,7 @@ package io.ruthven.fix;
 
 import io.ruthven.client.HistoryToken;
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.BindIdRecipe;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Instrument;
@@ -90,6 +91,9 @@ final class GatewayFixture implements Cluster {
 
     @Override
     public CompletableFuture<Result> submit(Command command) {
+        if (command instanceof BindIdRecipe) {
+            return CompletableFuture.completedFuture(Result.ofApplied(1));
+        }
         Submission submission = new Submission(command, nextResult.getAndSet(new CompletableFuture<>()));
         submissions.add(submission);
         return submission.result();
@@ -103,6 +107,11 @@ final class GatewayFixture implements Cluster {
     @Override
     public List<SourceStatistics> fetchStatistics(int source) {
         return List.of();
+    }
+
+    @Override
+    public Optional<String> findRecipe(int source, LocalDate tradeDate) {
+        return Optional.empty();
     }
 
     @Override

@@ -102,7 +102,7 @@ class GatewayStoreTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"5,2,1", "5,5,2", "2,6,2"})
+    @CsvSource({"5,2,3", "5,5,4", "2,6,4"})
     void fillWithRawSideInItsIdStaysADuplicateAndCanBeCancelled(String fillSide, String cancelSide, int version)
             throws Exception {
         FillId id = createId("E1:" + fillSide);

@@ -2,12 +2,15 @@ package io.ruthven.fix;
 
 import io.ruthven.client.HistoryToken;
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.BindIdRecipe;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Genesis;
+import io.ruthven.protocol.command.Group;
+import io.ruthven.protocol.command.IdRecipe;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.PutAccount;
@@ -16,6 +19,7 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.command.Status;
+import io.ruthven.rows.position.Balance;
 import io.ruthven.rows.position.PositionSettings;
 import io.ruthven.rows.position.PositionStore;
 import io.ruthven.state.StateMachine;
@@ -80,7 +84,9 @@ final class ModelCluster implements Cluster {
 
     @Override
     public CompletableFuture<Result> submit(Command command) {
-        beforeNextSubmission.getAndSet(() -> {}).run();
+        if (!(command instanceof BindIdRecipe)) {
+            beforeNextSubmission.getAndSet(() -> {}).run();
+        }
         return CompletableFuture.completedFuture(
                 isAvailable && timeoutCount.getAndDecrement() <= 0
                         ? applyCommand(command)
@@ -108,8 +114,24 @@ final class ModelCluster implements Cluster {
     }
 
     @Override
+    public synchronized Optional<String> findRecipe(int source, LocalDate tradeDate) {
+        return Optional.ofNullable(state.getSources().getRecipes(source).findRecipe(tradeDate))
+                .map(IdRecipe::text);
+    }
+
+    /** Returns the position of alpha in IBM. */
+    synchronized long getQuantity() {
+        Balance balance = state.getPositions().findBalance(1, 10);
+        return balance == null ? 0 : balance.quantity();
+    }
+
+    synchronized LocalDate findFinishedDate(int source) {
+        return state.getSources().findDefinition(source).finishedDate();
+    }
+
+    @Override
     public long fetchReferencePosition() {
-        return version == 1 ? UNKNOWN_POSITION : instruments.hashCode();
+        return instruments.hashCode();
     }
 
     @Override
@@ -137,7 +159,7 @@ final class ModelCluster implements Cluster {
             logCommand(genesis);
         }
         Result result = logCommand(command);
-        if (result.status() == Status.APPLIED) {
+        if (result.status() == Status.APPLIED && (command instanceof Booking || command instanceof Group)) {
             for (Booking member : MappedReport.listMembers(command)) {
                 bookings.put(member.id(), member);
                 appliedIds.add(member.id().text());

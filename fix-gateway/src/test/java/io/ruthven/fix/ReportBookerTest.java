@@ -17,7 +17,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -28,7 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A report is booked once, in the venue's order, and only if none of its tags contradicts the booking. */
+/** A report is booked once, in the venue's order, and only if none of its tags contradicts the booking. The IDs have Side codes. */
 @Timeout(60)
 class ReportBookerTest {
     private static final String FILL = "17=E1|150=F|" + PURCHASE;
@@ -45,7 +44,7 @@ class ReportBookerTest {
     Path directory;
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
+    @ValueSource(ints = {3, 4})
     void batchIsBookedInTheVenuesOrder(int version) throws Exception {
         cluster.version = version;
         bookReports(createBooker(), FILL, "17=C1|19=E1|150=H|" + PURCHASE, "17=E2|150=F|" + PURCHASE);
@@ -53,7 +52,7 @@ class ReportBookerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3,'',1,100", "3,RuthvenIgnoredTags=32,1,0", "2,'',1,0", "1,'',0,0"})
+    @CsvSource({"3,'',1,100", "3,RuthvenIgnoredTags=32,1,0", "4,'',1,100"})
     void cancelHasEveryCheckThatTheClustersVersionHas(int version, String setting, int accountId, int quantity)
             throws Exception {
         cluster.version = version;
@@ -178,7 +177,7 @@ class ReportBookerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"RuthvenFillIdTags=17,55", "RuthvenMultileg=summary", "RuthvenSource=8"})
+    @ValueSource(strings = {"RuthvenMultileg=summary", "RuthvenSource=8"})
     void identitySettingsCannotChangeWhileATradeDateIsOpen(String setting) throws Exception {
         createBooker(setting);
         bookReports(createBooker(), FILL);
@@ -312,24 +311,6 @@ class ReportBookerTest {
                 .isEqualTo(createId("E1:5"));
     }
 
-    @ParameterizedTest
-    @CsvSource({"1,''", "2,''", "1,43=Y|", "2,43=Y|", "2,97=Y|"})
-    void repeatWithAnotherSellCodeIsUnbookedUntilVersion3IsActive(int version, String flag) throws Exception {
-        ReportBooker booker = createBooker();
-        cluster.version = version;
-        assertThat(bookReports(booker, "17=E1|37=A|150=F|" + SHORT_SALE, "17=E1|37=A|150=F|" + SALE))
-                .hasSize(1);
-        assertThat(bookReports(booker, flag + "17=E1|150=F|" + SALE, FILL))
-                .singleElement()
-                .asString()
-                .contains("another side code");
-        cluster.version = 3;
-
-        assertThat(bookReports(booker, "17=E2|37=A|150=F|" + SHORT_SALE, "17=E2|37=A|150=F|" + SALE))
-                .isEmpty();
-        assertThat(cluster.appliedIds).containsExactly("E1:5", "E1:1", "E2:5");
-    }
-
     /** The file's writer has stalled within the factor 0.25 since before the gateway's start. */
     @Test
     void symbolMapThatIsTruncatedAtTheStartIsNotUsed() throws Exception {
@@ -360,7 +341,7 @@ class ReportBookerTest {
     /** A timeout ends the commands that fill the client, which then accepts the rest of the batch. */
     @Test
     void reportsThatTimedOutPrecedeTheRestOfTheirBatch() throws Exception {
-        // A booker submits its first report alone, to learn the cluster's version.
+        // The first report of a date binds its recipe.
         ReportBooker booker = createBooker();
         bookReports(booker, FILL);
         cluster.appliedIds.clear();
@@ -372,24 +353,6 @@ class ReportBookerTest {
                         .toArray(String[]::new));
 
         assertThat(cluster.appliedIds.indexOf("4096:1")).isEqualTo(4096);
-    }
-
-    @ParameterizedTest
-    @CsvSource({
-        "'17,54','17,55',97=Y|52=20260303-16:00:00|",
-        "'17,55','17,54',43=Y|52=20260303-16:00:00|122=20260303-14:59:59.998|",
-        "'17,54','17,54,55',52=20260303-14:59:58|"
-    })
-    void idSettingsCannotChangeTogetherWithTheUpgrade(String oldTags, String newTags, String header) throws Exception {
-        bookWithEarlierRelease("RuthvenFillIdTags=" + oldTags);
-        bookReports(createBooker("RuthvenFillIdTags=" + newTags), "17=E2|150=F|" + PURCHASE);
-
-        assertThat(bookReports(
-                        createBooker("RuthvenFillIdTags=" + newTags), "97=Y|17=E2|150=F|" + PURCHASE, header + FILL))
-                .singleElement()
-                .asString()
-                .contains("other ID settings");
-        assertThat(cluster.appliedIds).hasSize(2);
     }
 
     @Test
@@ -407,35 +370,20 @@ class ReportBookerTest {
     }
 
     @Test
-    void replayBooksAnUnverifiedResendOnlyAfterConfirmation() throws Exception {
-        bookWithEarlierRelease("");
+    void resendThatRelease3WithheldIsReplayedOnlyAfterConfirmation() throws Exception {
         GatewayStore store = new GatewayStore(GatewayFixture.loadSettings(directory));
         store.unbooked.addReports(List.of(
-                new StoredReport(frameReport("52=20260303-14:00:00|17=E3|150=F|" + PURCHASE), "names no instrument")));
-        bookAndResolveReports("", "97=Y|17=E2|150=F|" + PURCHASE);
+                new StoredReport(frameReport(FILL), "may be booked by the previous release under other ID settings")));
+        Path upgradeFile = Files.createFile(directory.resolve("store/FIX.4.4-FIRM-VENUE.upgrade"));
 
-        assertThat(store.replayReports(cluster)).isEqualTo(new ReportCounts(1, 0, 0, 1));
-        Files.delete(directory.resolve("store/FIX.4.4-FIRM-VENUE.upgrade"));
+        assertThat(store.replayReports(cluster)).isEqualTo(new ReportCounts(0, 0, 0, 1));
+        Files.delete(upgradeFile);
         assertThat(store.replayReports(cluster)).isEqualTo(new ReportCounts(1, 0, 0, 0));
     }
 
     @Test
-    void tradeDateZoneCannotChangeTogetherWithTheUpgrade() throws Exception {
-        String morning = "122=20260303-14:00:00|17=E2|150=F|" + PURCHASE.replace("75=20260303", "60=20260303-14:00:00");
-        String night = morning.replace("E2", "E3").replace("14:00", "01:00");
-        bookReports(createBooker("RuthvenTradeDateZone=UTC"), morning, night);
-        bookWithEarlierRelease("RuthvenTradeDateZone=UTC");
-
-        assertThat(bookReports(createBooker("RuthvenTradeDateZone=America/New_York"), morning, night))
-                .singleElement()
-                .asString()
-                .contains("other ID settings");
-    }
-
-    /** By the venue's clock, the fill was sent in the second of its booking, which was the last before the upgrade. */
-    @Test
     @Tag("known-issue")
-    void resendFromTheLastSecondBeforeAnUpgradeWithOtherIdSettingsIsNotBookedAgain() throws Exception {
+    void resendAfterAnUpgradeWithOtherIdSettingsIsNotBookedAgain() throws Exception {
         bookWithEarlierRelease("");
         bookReports(createBooker("RuthvenFillIdTags=17,55"), "43=Y|122=20260303-15:00:00|" + FILL);
 
@@ -446,29 +394,28 @@ class ReportBookerTest {
 
     @Test
     @Tag("known-issue")
-    void simultaneousRepeatWithAnotherSellCodeIsNotBookedUnderVersion2() throws Exception {
-        cluster.version = 2;
-        ReportBooker secondSession = createBooker();
-        cluster.beforeNextSubmission.set(() -> bookReports(secondSession, "17=E1|150=F|" + SHORT_SALE));
-        bookReports(createBooker(), "17=E1|150=F|" + SALE);
-
-        assertThatThrownBy(() -> assertThat(cluster.appliedIds).containsExactly("E1:5"))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("E1:2");
-    }
-
-    @Test
-    @Tag("known-issue")
-    void equalFillOfAnotherOrderIsUnbookedUnderVersion2() throws Exception {
-        cluster.version = 2;
-        List<String> reasons = bookReports(createBooker(), "37=A|" + FILL, "37=B|" + FILL);
+    void equalFillOfAnotherOrderThanALoadedOneIsUnbooked() throws Exception {
+        cluster.submit(Fill.of(createId("E1:1"), 1, 10, new BigDecimal(100), new BigDecimal("10.5")))
+                .join();
+        List<String> reasons = bookReports(createBooker(), "37=B|" + FILL);
 
         assertThatThrownBy(() -> assertThat(reasons).hasSize(1))
                 .isInstanceOf(AssertionError.class)
                 .hasMessageContaining("but was: 0");
     }
 
+    @Test
+    void reportWaitsInTheStoreUntilVersion3IsActive() throws Exception {
+        cluster.version = 2;
+        GatewayStore store = bookAndResolveReports("", FILL);
+        assertThat(store.listUnbooked()).singleElement().asString().contains("upgrade every voter");
+
+        cluster.version = 4;
+        assertThat(store.replayReports(cluster)).isEqualTo(new ReportCounts(1, 0, 0, 0));
+    }
+
     private void bookWithEarlierRelease(String setting) throws IOException {
+        cluster.version = 3;
         bookReports(createBooker(setting), FILL);
         convertToReleasedStore();
     }
@@ -477,6 +424,7 @@ class ReportBookerTest {
     private void convertToReleasedStore() throws IOException {
         SessionStateFile.open(GatewayFixture.loadSettings(directory)).close();
         Files.delete(directory.resolve("store/FIX.4.4-FIRM-VENUE.identity"));
+        cluster.version = 4;
     }
 
     @ParameterizedTest
@@ -724,90 +672,6 @@ class ReportBookerTest {
     }
 
     @Test
-    void shortExecIdDoesNotVerifyAnExecIdLengthThatChangedAtTheUpgrade() throws Exception {
-        String[] fills = Stream.of("9", "10")
-                .map(id -> "122=20260303-14:00:00|37=A|" + FILL.replace("E1", id))
-                .toArray(String[]::new);
-        bookReports(createBooker("RuthvenFillIdTags=17,37"), fills);
-        convertToReleasedStore();
-
-        assertThat(bookReports(createBooker("RuthvenFillIdTags=17,37", "RuthvenExecIdLength=1"), fills))
-                .hasSize(1);
-    }
-
-    @Test
-    void resendThatWasUnbookedAfterTheUpgradeIsCheckedAtItsReplay() throws Exception {
-        bookWithEarlierRelease("RuthvenFillIdTags=17");
-        GatewayStore store = bookAndResolveReports("RuthvenSymbolTag=48", "97=Y|" + FILL);
-
-        assertThat(store.replayReports(cluster)).isEqualTo(new ReportCounts(0, 0, 0, 1));
-    }
-
-    @ParameterizedTest
-    @CsvSource({"H,2,2,false", "G,2,2,false", "H,5,2,false", "H,2,3,false", "H,2,2,true"})
-    void amendmentOfARepeatThatVersion2LeftUnbookedWaitsForIt(
-            String type, int side, int laterVersion, boolean isOneBatch) throws Exception {
-        cluster.version = 2;
-        GatewayStore store = new GatewayStore(GatewayFixture.loadSettings(directory));
-        List<String> reports = List.of(
-                frameReport("17=E1|37=A|150=F|" + SHORT_SALE),
-                frameReport("17=E1|37=B|150=F|" + SALE),
-                frameReport("17=C1|19=E1|37=B|150=" + type + "|" + SALE.replace("54=2", "54=" + side)));
-        int batchSize = isOneBatch ? 3 : 2;
-        store.addRemainder(createBooker().bookReports(reports.subList(0, batchSize)));
-        cluster.version = laterVersion;
-        store.addRemainder(createBooker().bookReports(reports.subList(batchSize, 3)));
-
-        assertThat(store.replayReports(cluster).unbooked()).isEqualTo(2);
-        assertThat(cluster.appliedIds).containsExactly("E1:5");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"true,E1:2", "false,E1:5"})
-    void amendmentIsReplayedOnceTheRepeatIsLoadedOrDismissed(boolean isLoaded, String expectedOriginal)
-            throws Exception {
-        cluster.version = 2;
-        GatewayStore store = bookAndResolveReports(
-                "", "17=E1|150=F|" + SHORT_SALE, "17=E1|150=F|" + SALE, "17=C1|19=E1|150=H|" + SALE);
-        assertThat(store.listUnbooked()).last().asString().contains("may amend the unbooked fill E1:2");
-        if (isLoaded) {
-            cluster.submit(new Fill(createId("E1:2"), getExecution("E1:5"))).join();
-        } else {
-            store.dismissEntries(Set.of(store.listUnbooked().get(0).getId()));
-        }
-
-        assertThat(store.replayReports(cluster).unbooked()).isZero();
-        assertThat(((Cancel) cluster.bookings.get(createId("C1:2"))).originalId())
-                .isEqualTo(createId(expectedOriginal));
-    }
-
-    @ParameterizedTest
-    @CsvSource({"A,true", "B,false"})
-    void pendingCancelIgnoresOnlyAnotherOrdersUnbookedRepeat(String order, boolean isCancelled) throws Exception {
-        cluster.version = 2;
-        bookAndResolveReports(
-                "",
-                "17=C1|19=E1|37=" + order + "|150=H|" + SALE,
-                "17=E1|37=A|150=F|" + SHORT_SALE,
-                "17=E1|37=B|150=F|" + SALE);
-
-        assertThat(cluster.appliedIds.contains("C1:5")).isEqualTo(isCancelled);
-    }
-
-    @Test
-    @Tag("known-issue")
-    void cancelThatPrecedesItsRepeatLeavesTheOtherOrderUnderVersion2() throws Exception {
-        cluster.version = 2;
-        bookAndResolveReports(
-                "", "17=E1|37=A|150=F|" + SHORT_SALE, "17=C1|19=E1|37=B|150=H|" + SALE, "17=E1|37=B|150=F|" + SALE);
-
-        assertThatThrownBy(() -> assertThat(String.valueOf(cluster.bookings.get(createId("C1:2"))))
-                        .doesNotContain("E1:5"))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("Cancel");
-    }
-
-    @Test
     void waitingCorrectionThatBecomesUnmappableCancelsNothing() throws Exception {
         String spread = SPREAD.replace("1418=10", "1418=1");
         GatewayStore store =
@@ -842,7 +706,8 @@ class ReportBookerTest {
     }
 
     private ReportBooker createBooker(String... settingLines) throws IOException {
-        GatewaySettings settings = GatewayFixture.loadSettings(directory, settingLines);
+        GatewaySettings settings =
+                GatewayFixture.loadSettings(directory, "RuthvenFillIdTags=17,54", String.join("\n", settingLines));
         return new ReportBooker(settings, cluster, new NameCache(settings, cluster));
     }
 

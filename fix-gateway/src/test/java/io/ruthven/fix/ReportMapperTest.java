@@ -239,7 +239,8 @@ class ReportMapperTest {
         return new ReportMapper(
                         settings,
                         new NameCache(settings, new GatewayFixture()).getNames(),
-                        new ExchangeRegistry(settings))
+                        new ExchangeRegistry(settings),
+                        date -> settings.recipe.orElse(FillIdRecipe.SIDE_CODES))
                 .mapReport(GatewayFixture.frameMessage(fields))
                 .map(report -> report.candidates().get(0))
                 .orElse(null);
