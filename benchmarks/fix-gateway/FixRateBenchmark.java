@@ -89,7 +89,8 @@ public final class FixRateBenchmark {
             sessions.add(new FutureTask<>(() -> {
                 try (RuthvenClient client = RuthvenClient.connect(configFile);
                         ServerSocket venue = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-                    return measureGateway(writeSettings(directory, venue.getLocalPort(), source), venue, reports, client);
+                    return measureGateway(
+                            writeSettings(directory, venue.getLocalPort(), source), venue, reports, client);
                 }
             }));
             new Thread(sessions.get(index)).start();
@@ -181,7 +182,8 @@ public final class FixRateBenchmark {
     }
 
     private static Path writeSettings(Path directory, int port, int source) throws Exception {
-        return Files.writeString(directory.resolve("session-" + source + ".cfg"), """
+        return Files.writeString(
+                directory.resolve("session-" + source + ".cfg"), """
                 [SESSION]
                 BeginString=FIX.4.4
                 ConnectionType=initiator

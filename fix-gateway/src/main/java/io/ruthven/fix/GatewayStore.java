@@ -101,8 +101,8 @@ public final class GatewayStore {
         ReportBooker booker = new ReportBooker(settings, cluster, new NameCache(settings, cluster));
         booker.enableReplayMode();
         Function<List<StoredReport>, ReportBooker.Remainder> book = reports -> {
-            Map<Boolean, List<StoredReport>> reportsByRepeat = reports.stream()
-                    .collect(Collectors.partitioningBy(this::needsOperator));
+            Map<Boolean, List<StoredReport>> reportsByRepeat =
+                    reports.stream().collect(Collectors.partitioningBy(this::needsOperator));
             ReportBooker.Remainder remainder =
                     booker.bookReports(listMessages(Objects.requireNonNull(reportsByRepeat.get(false))));
             remainder.unbooked().addAll(reportsByRepeat.get(true));
