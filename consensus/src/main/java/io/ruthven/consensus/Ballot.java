@@ -13,16 +13,17 @@ final class Ballot {
         this.context = context;
         request = new VoteRequest(preVote, context.log.getLastIndex(), context.getLastTerm());
         grants = new QuorumTracker(context.voters);
-        recordGrant(context.voters.getOwnSlot(), context.getCountedState());
+        recordGrant(context.voters.getOwnId(), context.getCountedState());
     }
 
-    void recordGrant(int slot, VoterState state) {
-        grants.recordValue(slot, state, 1);
+    void recordGrant(int peerId, VoterState state) {
+        grants.recordValue(peerId, state, 1);
     }
 
     boolean isWon() {
         return grants.getQuorumValue() > 0
-                && !(request.preVote() && context.forcedMembers.isPreVoteMissing(slot -> grants.getValue(slot) > 0));
+                && !(request.preVote()
+                        && context.forcedMembers.isPreVoteMissing(peerId -> grants.getValue(peerId) > 0));
     }
 
     boolean hasActiveMajority() {
@@ -34,9 +35,9 @@ final class Ballot {
             return;
         }
         nextRequestNs = context.getRunningTimeNs() + context.settings.getTickIntervalNs() / 2;
-        for (int slot = 0; slot < context.voters.getCount(); slot++) {
-            if (slot != context.voters.getOwnSlot() && grants.getActiveValue(slot) == 0) {
-                context.send(slot, request);
+        for (int peerId : context.voters.getIds()) {
+            if (peerId != context.voters.getOwnId() && grants.getActiveValue(peerId) == 0) {
+                context.send(peerId, request);
             }
         }
     }

@@ -66,8 +66,8 @@ final class Candidate implements Role {
     }
 
     @Override
-    public int getLeaderSlot() {
-        return VoterSet.NO_SLOT;
+    public int getLeaderId() {
+        return RaftNode.NO_NODE;
     }
 
     @Override
@@ -93,31 +93,36 @@ final class Candidate implements Role {
     }
 
     @Override
-    public void onMessage(int slot, Envelope envelope) {
+    public void onMessage(int peerId, Envelope envelope) {
         if (envelope.message() instanceof VoteResponse response) {
-            context.forcedMembers.recordResponse(slot);
+            context.forcedMembers.recordResponse(peerId);
             Ballot ballot = response.preVote() ? preVotes : votes;
             if (ballot != null && response.granted()) {
-                ballot.recordGrant(slot, context.getCountedState(slot, envelope));
+                ballot.recordGrant(peerId, context.getCountedState(peerId, envelope));
             }
-        } else if (envelope.message() instanceof AppendRequest && context.getUnansweredNs(slot) == 0) {
+        } else if (envelope.message() instanceof AppendRequest && context.getUnansweredNs(peerId) == 0) {
             context.becomeFollower("this term has a leader");
-            context.getRole().onMessage(slot, envelope);
+            context.getRole().onMessage(peerId, envelope);
         }
     }
 
     @Override
-    public void onPeerConnected(int slot, boolean restarted) {
-        hasPeerRestarted |= restarted;
+    public void onPeerConnected(int peerId, boolean restarted) {
+        hasPeerRestarted |= restarted && context.voters.contains(peerId);
+    }
+
+    @Override
+    public void onMembershipChanged() {
+        context.becomeFollower("the voters have changed");
     }
 
     /**
-     * Of two simultaneous pre-candidates with equal logs, the lower slot proceeds. The preference expires, since that
+     * Of two simultaneous pre-candidates with equal logs, the lower ID proceeds. The preference expires, since that
      * voter may be unable to reach a quorum.
      */
     @Override
-    public boolean onPreVoteRequest(int slot, int logComparison) {
-        boolean isPreferred = logComparison == 0 && context.voters.getOwnSlot() < slot;
+    public boolean onPreVoteRequest(int peerId, int logComparison) {
+        boolean isPreferred = logComparison == 0 && context.voters.getOwnId() < peerId;
         long heartbeatIntervalNs = context.settings.heartbeatIntervalNs();
         if (preVotes == null || logComparison < 0 || (isPreferred && getAttemptAgeNs() < heartbeatIntervalNs)) {
             return false;

@@ -1,6 +1,5 @@
 package io.ruthven.consensus;
 
-import io.ruthven.protocol.ByteReader;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +16,7 @@ final class CommittedLog {
     private final RaftHost host;
     private final Incarnation self;
     private final LastJoins lastJoins;
+    private final Voters voters;
     private final ResumeRecord resumeRecord;
     private final Map<Integer, Incarnation> latestJoins = new TreeMap<>();
 
@@ -25,6 +25,7 @@ final class CommittedLog {
     private long leaderCommitIndex;
     private long appliedIndex;
     private long appliedTerm;
+    private @Nullable Membership appliedMembership;
     private boolean loaded;
     private boolean current;
     private long requestedCheckpointIndex = RaftNode.NO_INDEX;
@@ -32,11 +33,21 @@ final class CommittedLog {
     /** The index of this incarnation's first JOIN in the log, or of a checkpoint that includes it; otherwise 0. A resumed voter has a read index instead. */
     private long ownJoinIndex;
 
-    CommittedLog(RaftLog log, RaftHost host, Incarnation self, LastJoins lastJoins, ResumeRecord resumeRecord) {
+    /** A read index that this incarnation has obtained while it was no voter; otherwise {@link Long#MAX_VALUE}. */
+    private long learnerReadIndex = Long.MAX_VALUE;
+
+    CommittedLog(
+            RaftLog log,
+            RaftHost host,
+            Incarnation self,
+            LastJoins lastJoins,
+            Voters voters,
+            ResumeRecord resumeRecord) {
         this.log = log;
         this.host = host;
         this.self = self;
         this.lastJoins = lastJoins;
+        this.voters = voters;
         this.resumeRecord = resumeRecord;
         commitIndex = log.getBaseIndex();
     }
@@ -75,11 +86,34 @@ final class CommittedLog {
         current = false;
     }
 
+    boolean hasLearnerReadIndex() {
+        return learnerReadIndex != Long.MAX_VALUE;
+    }
+
+    void recordLearnerReadIndex(long readIndex) {
+        learnerReadIndex = Math.min(learnerReadIndex, readIndex);
+    }
+
+    /** Takes over the host's state, or its load in progress. */
+    void continueLearner(LearnerProgress progress) {
+        advanceCommitIndex(progress.commitIndex());
+        if (progress.isLoading()) {
+            requestedCheckpointIndex = log.getBaseIndex();
+            host.lowerCheckpointIndex(requestedCheckpointIndex);
+        } else if (progress.applied() != null) {
+            resumeAfter(progress.applied());
+            if (progress.isServing()) {
+                recordLearnerReadIndex(appliedIndex);
+                current = true;
+            }
+        }
+    }
+
     boolean isLoaded() {
         return loaded;
     }
 
-    /** Returns whether the state has reached the leader's commit index, and this incarnation's JOIN, since its load. */
+    /** Returns whether the state has reached the leader's commit index, and this incarnation's JOIN or read index, since its load. */
     boolean isCurrent() {
         return current;
     }
@@ -94,7 +128,8 @@ final class CommittedLog {
 
     /** Replaces the entries from the index of {@code entry}, none of which may be committed, with {@code entry}. */
     void storeEntry(LogEntry entry) {
-        if (entry.index() <= log.getLastIndex()) {
+        boolean isTruncating = entry.index() <= log.getLastIndex();
+        if (isTruncating) {
             log.truncateAfter(entry.index() - 1);
             lastJoins.onTruncatedAfter(entry.index() - 1);
             resumeRecord.recordTruncation(entry.index() - 1);
@@ -102,10 +137,11 @@ final class CommittedLog {
         }
         log.append(entry);
         lastJoins.onEntryStored(entry);
-        if (ownJoinIndex == 0
-                && entry.type() == EntryType.JOIN
-                && decodeJoin(entry).equals(self)) {
+        if (ownJoinIndex == 0 && self.equals(Incarnation.findJoin(entry))) {
             ownJoinIndex = entry.index();
+        }
+        if (isTruncating || entry.type() == EntryType.VOTERS) {
+            voters.refreshList();
         }
     }
 
@@ -115,7 +151,8 @@ final class CommittedLog {
             return null;
         }
         LogEntry entry = appliedIndex < commitIndex ? readNextEntry(isReady) : null;
-        current |= appliedIndex == getClusterCommitIndex() && getCommittedJoinIndex() > 0;
+        current |= appliedIndex == getClusterCommitIndex()
+                && (getCommittedJoinIndex() > 0 || appliedIndex >= learnerReadIndex);
         return entry;
     }
 
@@ -130,14 +167,19 @@ final class CommittedLog {
         appliedIndex = entry.index();
         appliedTerm = entry.term();
         lastJoins.onEntryRead(entry);
-        if (entry.type() == EntryType.JOIN) {
-            recordJoin(decodeJoin(entry));
+        Incarnation join = Incarnation.findJoin(entry);
+        if (join != null) {
+            recordJoin(join);
+        }
+        if (entry.type() == EntryType.VOTERS) {
+            appliedMembership = Membership.decodeEntry(entry);
+            voters.recordCommitted(appliedMembership);
         }
         return entry;
     }
 
     CheckpointMetadata getCheckpointMetadata() {
-        return new CheckpointMetadata(appliedIndex, appliedTerm, List.copyOf(latestJoins.values()));
+        return new CheckpointMetadata(appliedIndex, appliedTerm, List.copyOf(latestJoins.values()), appliedMembership);
     }
 
     /** Asks the host for a checkpoint, unless it is already loading one. */
@@ -182,12 +224,14 @@ final class CommittedLog {
                     + checkpoint.term() + ", but the committed entry has term " + log.getTermAt(checkpoint.index()));
         }
         ownJoinIndex = getCommittedJoinIndex();
+        voters.recordCommitted(checkpoint.membership());
         // The recorded entry must suit both logs: the old one holds it, and it is below the base of the new one.
         resumeRecord.recordTruncation(Math.min(checkpoint.index() - 1, log.getLastIndex()));
         log.reset(checkpoint.index(), checkpoint.term());
         lastJoins.onTruncatedAfter(checkpoint.index());
         lastJoins.onCheckpointLoaded(checkpoint);
         advanceCommitIndex(checkpoint.index());
+        voters.refreshList();
     }
 
     void resumeAfter(CheckpointMetadata checkpoint) {
@@ -197,6 +241,8 @@ final class CommittedLog {
         appliedTerm = checkpoint.term();
         advanceCommitIndex(appliedIndex);
         lastJoins.onCheckpointLoaded(checkpoint);
+        appliedMembership = checkpoint.membership();
+        voters.recordCommitted(appliedMembership);
         latestJoins.clear();
         checkpoint.joins().forEach(this::recordJoin);
         if (ownJoinIndex == 0 && checkpoint.joins().contains(self)) {
@@ -206,9 +252,5 @@ final class CommittedLog {
 
     private void recordJoin(Incarnation join) {
         latestJoins.put(join.nodeId(), join);
-    }
-
-    private static Incarnation decodeJoin(LogEntry entry) {
-        return Incarnation.decode(new ByteReader(entry.payload()));
     }
 }

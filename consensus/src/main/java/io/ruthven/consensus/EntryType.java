@@ -9,7 +9,9 @@ public enum EntryType {
     /** The empty first entry of a term. */
     NO_OP(1),
     /** The admission of one incarnation of a voter. */
-    JOIN(2);
+    JOIN(2),
+    /** A new {@link Membership}. An addition is also the JOIN of the added incarnation. */
+    VOTERS(3);
 
     private final int code;
 
@@ -27,6 +29,7 @@ public enum EntryType {
             case 0 -> COMMAND;
             case 1 -> NO_OP;
             case 2 -> JOIN;
+            case 3 -> VOTERS;
             default -> throw new MalformedDataException("unknown log entry type " + code);
         };
     }

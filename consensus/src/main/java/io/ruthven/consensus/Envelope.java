@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A message with the sender's identity and state at the time of sending.
  *
- * @param voterSetHash detects a sender that is configured with other voters
+ * @param voterSetHash detects a sender that is configured with other voters, until the log holds a list
  * @param resumedJoinId the JOIN of an earlier process by which the sender is ACTIVE, or null
  * @param term the sender's current term, also in a pre-vote
  */

@@ -1,6 +1,6 @@
 package io.ruthven.consensus;
 
-import static io.ruthven.consensus.VoterSet.NO_SLOT;
+import static io.ruthven.consensus.RaftNode.NO_NODE;
 
 import io.ruthven.consensus.Message.AppendAccepted;
 import io.ruthven.consensus.Message.AppendRejected;
@@ -14,7 +14,7 @@ final class Follower implements Role {
     private final RaftSettings settings;
     private final long jitterNs;
 
-    private int leaderSlot = NO_SLOT;
+    private int leaderId = NO_NODE;
     private boolean leaderDisconnected;
     private boolean hasGrantedPreVote;
     private long lastContactNs;
@@ -46,8 +46,8 @@ final class Follower implements Role {
     }
 
     @Override
-    public int getLeaderSlot() {
-        return leaderDisconnected ? NO_SLOT : leaderSlot;
+    public int getLeaderId() {
+        return leaderDisconnected ? NO_NODE : leaderId;
     }
 
     @Override
@@ -55,60 +55,63 @@ final class Follower implements Role {
         long durableIndex = Math.min(matchIndex, log.getDurableIndex());
         VoterState state = context.getVoterState();
         boolean changed = round > acknowledgedRound || durableIndex > acknowledgedIndex || state != acknowledgedState;
-        if (changed && getLeaderSlot() != NO_SLOT) {
+        if (changed && getLeaderId() != NO_NODE) {
             acknowledgedState = state;
             acknowledgedRound = round;
             acknowledgedIndex = durableIndex;
             context.resumeRecord.recordDurableIndex(durableIndex);
-            context.send(leaderSlot, new AppendAccepted(round, matchIndex, durableIndex));
+            context.send(leaderId, new AppendAccepted(round, matchIndex, durableIndex));
         }
         if (!context.persistent.isDurable()) {
             // The candidate or leader has not received this voter's response yet, so its silence means nothing.
             lastContactNs = context.getRunningTimeNs();
         } else if (isCampaignDue()) {
+            // A replica outside its own list does not campaign, and must not go on to name a silent leader.
+            leaderDisconnected |= !context.voters.containsSelf();
             startPreVote(describeLeaderLoss());
         }
     }
 
     @Override
-    public void onMessage(int slot, Envelope envelope) {
+    public void onMessage(int peerId, Envelope envelope) {
         if (envelope.message() instanceof AppendRequest request) {
             // Further entries would make this voter refuse the vote that its pre-vote has promised.
-            if (!hasGrantedPreVote || context.getUnansweredNs(slot) == 0) {
-                recordLeaderContact(slot);
+            if (!hasGrantedPreVote || context.getUnansweredNs(peerId) == 0) {
+                recordLeaderContact(peerId);
                 recordLeaderProgress(request.commitIndex());
                 onAppendRequest(request);
             }
-        } else if (envelope.message() instanceof TimeoutNow && context.forcedMembers.allowsTransfer()) {
-            new Candidate(context, false)
-                    .startElection("leader " + context.voters.getId(slot) + " transferred leadership");
+        } else if (envelope.message() instanceof TimeoutNow
+                && context.voters.containsSelf()
+                && context.forcedMembers.allowsTransfer()) {
+            new Candidate(context, false).startElection("leader " + peerId + " transferred leadership");
         }
     }
 
     @Override
-    public boolean onPreVoteRequest(int slot, int logComparison) {
+    public boolean onPreVoteRequest(int peerId, int logComparison) {
         // Two followers' last contacts with the same leader can differ by a heartbeat and a tick.
         long minSilenceNs = getElectionTimeoutNs() - 2 * settings.heartbeatIntervalNs();
-        if (getLeaderSlot() != NO_SLOT && getSilenceNs() < minSilenceNs) {
+        if (getLeaderId() != NO_NODE && getSilenceNs() < minSilenceNs) {
             return false;
         }
-        if (logComparison < 0 && leaderSlot != NO_SLOT) {
-            startPreVote("replica " + context.voters.getId(slot) + " also lost the leader, and has an older log");
+        if (logComparison < 0 && leaderId != NO_NODE) {
+            startPreVote("replica " + peerId + " also lost the leader, and has an older log");
         }
         hasGrantedPreVote |= logComparison >= 0;
         return logComparison >= 0;
     }
 
     @Override
-    public void onPeerConnected(int slot, boolean restarted) {
+    public void onPeerConnected(int peerId, boolean restarted) {
         if (restarted) {
-            onPeerDisconnected(slot);
+            onPeerDisconnected(peerId);
         }
     }
 
     @Override
-    public void onPeerDisconnected(int slot) {
-        if (slot == getLeaderSlot()) {
+    public void onPeerDisconnected(int peerId) {
+        if (peerId == getLeaderId()) {
             leaderDisconnected = true;
             unreportedNs = 0;
             lastContactNs = context.getRunningTimeNs();
@@ -117,41 +120,41 @@ final class Follower implements Role {
 
     private String describeLeaderLoss() {
         if (leaderDisconnected) {
-            return "the connection to leader " + context.voters.getId(leaderSlot) + " closed";
+            return "the connection to leader " + leaderId + " closed";
         }
-        String cause = context.getUnansweredNs(leaderSlot) > 0
-                ? "the leader has heard no majority"
-                : "no message from a leader";
+        String cause =
+                context.getUnansweredNs(leaderId) > 0 ? "the leader has heard no majority" : "no message from a leader";
         return cause + " for " + getSilenceNs() / 1_000_000 + " ms";
     }
 
     private long getSilenceNs() {
         return Math.max(
-                context.getRunningTimeNs() - lastContactNs + unreportedNs, context.getUnansweredNs(getLeaderSlot()));
+                context.getRunningTimeNs() - lastContactNs + unreportedNs, context.getUnansweredNs(getLeaderId()));
     }
 
     private long getElectionTimeoutNs() {
-        long limitNs = leaderSlot == NO_SLOT ? Long.MAX_VALUE : context.silenceLimitsNs[leaderSlot];
+        long limitNs = leaderId == NO_NODE ? Long.MAX_VALUE : context.silenceLimitsNs[leaderId];
         return context.electionTimeout.getTimeoutNs(limitNs, context.getRunningTimeNs());
     }
 
     /** The first condition keeps the computation of the timeout out of every tick of a healthy cluster. */
     private boolean isCampaignDue() {
-        boolean hasRecentContact = getLeaderSlot() != NO_SLOT && getSilenceNs() < settings.electionTimeoutNs();
+        boolean hasRecentContact = getLeaderId() != NO_NODE && getSilenceNs() < settings.electionTimeoutNs();
         return !hasRecentContact && getSilenceNs() >= getCampaignDelayNs();
     }
 
-    /** Followers campaign in the order of their slots after the leader's, and last if slow or not yet serving. */
+    /** Followers campaign in the order of their IDs after the leader's, and last if slow or not yet serving. */
     private long getCampaignDelayNs() {
-        VoterSet voters = context.voters;
-        int rank = Math.floorMod(voters.getOwnSlot() - leaderSlot - 1, voters.getCount());
-        if (context.slowVoters.get(voters.getOwnSlot())) {
+        Voters voters = context.voters;
+        int rank = Math.floorMod(
+                voters.findRank(voters.getOwnId()) - voters.findRank(leaderId) - 1, Math.max(1, voters.getCount()));
+        if (context.slowVoters.get(voters.getOwnId())) {
             rank += voters.getCount();
         }
         long delayNs = rank * settings.getTickIntervalNs();
-        if (!leaderDisconnected && voters.getCount() > 1) {
+        if (!leaderDisconnected && (voters.getCount() > 1 || !voters.containsSelf())) {
             // The followers of one leader lose it at the same instant, so jitter would only disturb their order.
-            delayNs += getElectionTimeoutNs() + (leaderSlot == NO_SLOT ? jitterNs : 0);
+            delayNs += getElectionTimeoutNs() + (leaderId == NO_NODE ? jitterNs : 0);
         }
         return context.isRestoringState() ? delayNs + settings.electionTimeoutNs() : delayNs;
     }
@@ -159,30 +162,33 @@ final class Follower implements Role {
     private void startPreVote(String cause) {
         // The first leader of a new cluster would hand over at once if its empty state were not loaded yet.
         boolean awaitsEmptyState = context.persistent.getTerm() == 0 && !context.committed.isLoaded();
-        if (context.persistent.getClusterId() != null && !context.isDiskStalled() && !awaitsEmptyState) {
+        if (context.persistent.getClusterId() != null
+                && context.voters.containsSelf()
+                && !context.isDiskStalled()
+                && !awaitsEmptyState) {
             new Candidate(context, hasGrantedPreVote).startPreVote(cause);
         }
     }
 
-    private void recordLeaderContact(int slot) {
+    private void recordLeaderContact(int peerId) {
         long silenceNs = context.getRunningTimeNs() - lastContactNs;
         hasGrantedPreVote = false;
         lastContactNs = context.getRunningTimeNs();
-        if (slot == getLeaderSlot()) {
+        if (peerId == getLeaderId()) {
             context.electionTimeout.recordLeaderInterval(silenceNs, lastContactNs);
             return;
         }
-        if (leaderSlot != NO_SLOT && leaderSlot != slot) {
-            throw new ContradictionException("replicas " + context.voters.getId(leaderSlot) + " and "
-                    + context.voters.getId(slot) + " both lead term " + context.persistent.getTerm());
+        if (leaderId != NO_NODE && leaderId != peerId) {
+            throw new ContradictionException(
+                    "replicas " + leaderId + " and " + peerId + " both lead term " + context.persistent.getTerm());
         }
-        leaderSlot = slot;
+        leaderId = peerId;
         leaderDisconnected = false;
         context.electionTimeout.recordContact(lastContactNs);
         context.committed.relaxCheckpointRequest();
         // The cluster ID and the term reach the disk before this leader's entries.
         context.persistent.saveChanges();
-        context.reportRole("the leader is replica " + context.voters.getId(slot));
+        context.reportRole("the leader is replica " + peerId);
     }
 
     /** A leader that receives no TCP acknowledgements soon stops sending, often before it can report the cause. */
@@ -232,15 +238,15 @@ final class Follower implements Role {
     private boolean isReplaceable(long index, AppendRequest request) {
         long commitIndex = context.committed.getCommitIndex();
         if (index <= commitIndex && index <= request.commitIndex()) {
-            throw new ContradictionException("leader " + context.voters.getId(leaderSlot) + " of term "
-                    + context.persistent.getTerm() + " committed a different entry at index " + index);
+            throw new ContradictionException("leader " + leaderId + " of term " + context.persistent.getTerm()
+                    + " committed a different entry at index " + index);
         }
         return index > commitIndex;
     }
 
     private void rejectRequest(AppendRequest request) {
         long hintIndex = context.findLastIndex(request.previousIndex() - 1, request.previousTerm());
-        context.send(leaderSlot, new AppendRejected(request.round(), hintIndex, log.getTermAt(hintIndex)));
+        context.send(leaderId, new AppendRejected(request.round(), hintIndex, log.getTermAt(hintIndex)));
         if (request.atBase()) {
             context.committed.requestCheckpoint(request.previousIndex());
         }

@@ -10,22 +10,20 @@ import java.util.function.IntPredicate;
  */
 final class ForcedMembers {
     private final RaftContext context;
-    private final BitSet slots = new BitSet();
-    private final long[] lastResponseNs;
+    private final BitSet memberIdSet = new BitSet();
+    private final long[] lastResponseNs = new long[Membership.ID_COUNT];
     private long term;
     private long lastIndex;
 
     ForcedMembers(RaftContext context) {
         this.context = context;
-        lastResponseNs = new long[context.voters.getCount()];
     }
 
     void setMembers(List<Integer> memberIds) {
         term = context.persistent.getTerm();
         lastIndex = context.log.getLastIndex();
-        for (int slot = 0; slot < lastResponseNs.length; slot++) {
-            slots.set(slot, memberIds.contains(context.voters.getId(slot)));
-        }
+        memberIdSet.clear();
+        memberIds.forEach(memberIdSet::set);
         restartTimeouts();
     }
 
@@ -39,7 +37,7 @@ final class ForcedMembers {
         if (isElectionPending()
                 && hasCurrentTermCommitted()
                 && (context.persistent.getTerm() != term || context.committed.getCommitIndex() > lastIndex)) {
-            slots.clear();
+            memberIdSet.clear();
         }
     }
 
@@ -56,19 +54,22 @@ final class ForcedMembers {
                 && context.log.getTermAt(index) == context.persistent.getTerm();
     }
 
-    void recordResponse(int slot) {
-        lastResponseNs[slot] = context.getRunningTimeNs();
+    void recordResponse(int peerId) {
+        lastResponseNs[peerId] = context.getRunningTimeNs();
     }
 
     /** Returns whether an operator has listed this voter since the last election whose leader it knows to have committed. */
     boolean isElectionPending() {
-        return !slots.isEmpty();
+        return !memberIdSet.isEmpty();
     }
 
     /** Returns whether a member that {@code hasGranted} rejects has responded within the quorum timeout. */
     boolean isPreVoteMissing(IntPredicate hasGranted) {
         long minResponseNs = context.getRunningTimeNs() - context.settings.quorumTimeoutNs();
         return isElectionPending()
-                && slots.stream().anyMatch(slot -> !hasGranted.test(slot) && lastResponseNs[slot] > minResponseNs);
+                && memberIdSet.stream()
+                        .anyMatch(peerId -> context.voters.contains(peerId)
+                                && !hasGranted.test(peerId)
+                                && lastResponseNs[peerId] > minResponseNs);
     }
 }

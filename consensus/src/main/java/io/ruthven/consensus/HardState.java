@@ -9,10 +9,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a voter persists besides its log. It is replaced atomically.
  *
+ * @param voterIds the list of the bootstrap; empty if the replica joined later and no leader has vouched for one
  * @param clusterId null until the voter is bootstrapped or learns the ID from a peer
  * @param votedFor the candidate that received this voter's vote in {@code term}
  * @param damaged whether the disk was found empty or corrupt and the voter has not been ACTIVE and repaired since
  * @param resumeLocation where the {@link ResumeRecord} of the voter's last committed JOIN was kept, if anywhere
+ * @param membership the last committed VOTERS entry that the replica knows. {@link #encode} omits it
  */
 public record HardState(
         int nodeId,
@@ -21,7 +23,8 @@ public record HardState(
         long term,
         @Nullable Incarnation votedFor,
         boolean damaged,
-        @Nullable UUID resumeLocation) {
+        @Nullable UUID resumeLocation,
+        @Nullable Membership membership) {
     /** Creates the state of a voter that has never kept a {@link ResumeRecord}. */
     public HardState(
             int nodeId,
@@ -30,23 +33,48 @@ public record HardState(
             long term,
             @Nullable Incarnation votedFor,
             boolean damaged) {
-        this(nodeId, voterIds, clusterId, term, votedFor, damaged, null);
+        this(nodeId, voterIds, clusterId, term, votedFor, damaged, null, null);
     }
 
     public HardState withDamaged(boolean newDamaged) {
-        return new HardState(nodeId, voterIds, clusterId, term, votedFor, newDamaged, resumeLocation);
+        return new HardState(nodeId, voterIds, clusterId, term, votedFor, newDamaged, resumeLocation, membership);
     }
 
     public HardState withClusterId(UUID newClusterId) {
-        return new HardState(nodeId, voterIds, newClusterId, term, votedFor, damaged, resumeLocation);
+        return new HardState(nodeId, voterIds, newClusterId, term, votedFor, damaged, resumeLocation, membership);
     }
 
     HardState withVote(long newTerm, @Nullable Incarnation newVotedFor) {
-        return new HardState(nodeId, voterIds, clusterId, newTerm, newVotedFor, damaged, resumeLocation);
+        return new HardState(nodeId, voterIds, clusterId, newTerm, newVotedFor, damaged, resumeLocation, membership);
     }
 
     HardState withResumeLocation(@Nullable UUID newLocation) {
-        return new HardState(nodeId, voterIds, clusterId, term, votedFor, damaged, newLocation);
+        return new HardState(nodeId, voterIds, clusterId, term, votedFor, damaged, newLocation, membership);
+    }
+
+    public HardState withVoterIds(List<Integer> newVoterIds) {
+        return new HardState(nodeId, newVoterIds, clusterId, term, votedFor, damaged, resumeLocation, membership);
+    }
+
+    /** Returns this instance unless {@code committed} is a later list of this cluster. */
+    public HardState withMembership(Membership committed) {
+        return isLaterList(committed)
+                ? new HardState(nodeId, voterIds, clusterId, term, votedFor, damaged, resumeLocation, committed)
+                : this;
+    }
+
+    /** V1: returns the list of the last VOTERS entry in {@code log}, or else of this state, or else of the bootstrap. */
+    public Membership findMembership(RaftLog log) {
+        LogEntry entry = log.findLastVotersEntry();
+        Membership logged = entry == null ? null : Membership.decodeEntry(entry);
+        if (logged != null && isLaterList(logged)) {
+            return logged;
+        }
+        return membership != null ? membership : Membership.ofBootstrap(voterIds);
+    }
+
+    private boolean isLaterList(Membership other) {
+        return other.clusterId().equals(clusterId) && (membership == null || other.index() > membership.index());
     }
 
     public void encode(ByteWriter writer) {
@@ -75,6 +103,7 @@ public record HardState(
                 reader.readLong(),
                 reader.readBoolean() ? Incarnation.decode(reader) : null,
                 reader.readBoolean(),
-                reader.hasRemaining() && reader.readBoolean() ? reader.readUuid() : null);
+                reader.hasRemaining() && reader.readBoolean() ? reader.readUuid() : null,
+                null);
     }
 }

@@ -1,6 +1,5 @@
 package io.ruthven.consensus;
 
-import io.ruthven.protocol.ByteReader;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -59,8 +58,9 @@ final class LastJoins {
     }
 
     void onEntryStored(LogEntry entry) {
-        if (entry.type() == EntryType.JOIN) {
-            loggedJoins.put(entry.index(), Incarnation.decode(new ByteReader(entry.payload())));
+        Incarnation join = Incarnation.findJoin(entry);
+        if (join != null) {
+            loggedJoins.put(entry.index(), join);
             rebuildJoinIds();
         }
     }

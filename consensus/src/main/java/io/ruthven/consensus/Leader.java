@@ -1,6 +1,6 @@
 package io.ruthven.consensus;
 
-import static io.ruthven.consensus.VoterSet.NO_SLOT;
+import static io.ruthven.consensus.RaftNode.NO_NODE;
 
 import io.ruthven.consensus.Message.AppendAccepted;
 import io.ruthven.consensus.Message.AppendRejected;
@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.stream.IntStream;
 
 /**
  * Appends, replicates and commits the entries of one term.
@@ -24,23 +25,31 @@ import java.util.Queue;
  * quorum has responded to a round, this voter was still the leader when the round began.
  */
 final class Leader implements Role {
-    private record PendingRead(long round, int slot, ReadIndexResponse response) {}
+    private record PendingRead(long round, int peerId, ReadIndexResponse response) {}
 
     /** The entries through {@code lastIndex} were appended before {@code round} began. */
     private record TermCheck(long round, long lastIndex) {}
 
     private final RaftContext context;
     private final RaftLog log;
-    private final int ownSlot;
+    private final int ownId;
     private final long termStartIndex;
     private final long termStartNs;
-    private final Replicator[] replicators;
-    private final TermCheck[] termChecks;
-    private final long[] lastMessageNs;
+    private final VoterChanges changes;
+
+    // By ID. Each of recipientIds has a replicator.
+    private final Replicator[] replicators = new Replicator[Membership.ID_COUNT];
+    private final TermCheck[] termChecks = new TermCheck[Membership.ID_COUNT];
+    private final long[] lastMessageNs = new long[Membership.ID_COUNT];
+    private final long[] sentIndexes = new long[Membership.ID_COUNT];
+
     private final QuorumTracker durableIndexes;
     private final QuorumTracker acknowledgedRounds;
     private final Queue<PendingRead> pendingReads = new ArrayDeque<>();
     private final Map<Integer, Incarnation> appendedJoins = new HashMap<>();
+
+    /** The other voters, and the connected replicas outside the list. */
+    private int[] recipientIds = {};
 
     private long round;
     private boolean roundRequested = true;
@@ -50,7 +59,7 @@ final class Leader implements Role {
 
     private boolean hasPeerRestarted;
     private boolean mayBeRolledBack;
-    private int transferSlot = NO_SLOT;
+    private int transferId = NO_NODE;
     private long transferStartNs;
     private long transferStartRound;
     private long transferSentRound;
@@ -65,19 +74,34 @@ final class Leader implements Role {
         context.committed.relaxCheckpointRequest();
         context.committed.setLeaderCommitIndex(0);
         log = context.log;
-        ownSlot = context.voters.getOwnSlot();
+        ownId = context.voters.getOwnId();
         termStartIndex = log.getLastIndex() + 1;
-        replicators = new Replicator[context.voters.getCount()];
-        Arrays.setAll(replicators, slot -> new Replicator(context, slot));
+        changes = new VoterChanges(context, this);
         durableIndexes = new QuorumTracker(context.voters);
         acknowledgedRounds = new QuorumTracker(context.voters);
         termStartNs = context.getRunningTimeNs();
         confirmedNs = termStartNs;
-        termChecks = new TermCheck[replicators.length];
         Arrays.fill(termChecks, new TermCheck(0, 0));
-        lastMessageNs = new long[replicators.length];
         Arrays.fill(lastMessageNs, termStartNs);
-        lastMessageNs[ownSlot] = Long.MAX_VALUE;
+        lastMessageNs[ownId] = Long.MAX_VALUE;
+        updateRecipients();
+    }
+
+    VoterChanges getVoterChanges() {
+        return changes;
+    }
+
+    long getTermStartIndex() {
+        return termStartIndex;
+    }
+
+    long getActiveDurableIndex(int voterId) {
+        return durableIndexes.getActiveValue(voterId);
+    }
+
+    boolean isResponding(int peerId) {
+        return context.messenger.isConnected(peerId)
+                && context.getRunningTimeNs() - lastMessageNs[peerId] <= context.settings.electionTimeoutNs();
     }
 
     void startTerm() {
@@ -88,13 +112,12 @@ final class Leader implements Role {
     }
 
     boolean isTransferring() {
-        return transferSlot != NO_SLOT;
+        return transferId != NO_NODE;
     }
 
     /** Returns whether no majority has sent anything for two heartbeats and a tick. */
     boolean isUnanswered() {
-        long silenceNs =
-                context.getRunningTimeNs() - QuorumTracker.selectHighest(lastMessageNs, context.voters.getMajority());
+        long silenceNs = context.getRunningTimeNs() - QuorumTracker.selectMajorityValue(lastMessageNs, context.voters);
         return silenceNs > context.settings.getUnansweredTimeoutNs();
     }
 
@@ -107,9 +130,10 @@ final class Leader implements Role {
     }
 
     long getMajoritySentIndex() {
-        long[] sentIndexes = new long[replicators.length];
-        Arrays.setAll(sentIndexes, slot -> slot == ownSlot ? log.getLastIndex() : replicators[slot].getSentIndex());
-        return QuorumTracker.selectHighest(sentIndexes, context.voters.getMajority());
+        for (int id : context.voters.getIds()) {
+            sentIndexes[id] = id == ownId ? log.getLastIndex() : replicators[id].getSentIndex();
+        }
+        return QuorumTracker.selectMajorityValue(sentIndexes, context.voters);
     }
 
     long appendEntry(EntryType type, byte[] payload) {
@@ -118,16 +142,16 @@ final class Leader implements Role {
         return index;
     }
 
-    /** Starts a transfer to {@code slot}, or to the best follower if that is NO_SLOT. Returns false if none qualifies. */
-    boolean startTransfer(int slot) {
-        int targetSlot = slot == NO_SLOT ? findBestSuccessor() : slot;
-        if (targetSlot == NO_SLOT || !isEligibleSuccessor(targetSlot)) {
+    /** Starts a transfer to {@code peerId}, or to the best follower if that is NO_NODE. Returns false if none qualifies. */
+    boolean startTransfer(int peerId) {
+        int targetId = peerId == NO_NODE ? findBestSuccessor() : peerId;
+        if (targetId == NO_NODE || !isEligibleSuccessor(targetId)) {
             return false;
         }
-        transferSlot = targetSlot;
+        transferId = targetId;
         transferStartNs = context.getRunningTimeNs();
         transferStartRound = round;
-        context.reportRole("transferring leadership to replica " + context.voters.getId(targetSlot));
+        context.reportRole("transferring leadership to replica " + targetId);
         return true;
     }
 
@@ -137,8 +161,8 @@ final class Leader implements Role {
     }
 
     @Override
-    public int getLeaderSlot() {
-        return ownSlot;
+    public int getLeaderId() {
+        return ownId;
     }
 
     @Override
@@ -147,13 +171,11 @@ final class Leader implements Role {
         if (roundRequested || nowNs - roundStartNs >= context.settings.heartbeatIntervalNs()) {
             roundRequested = false;
             roundStartNs = nowNs;
-            recordRound(ownSlot, context.getCountedState(), ++round);
+            recordRound(ownId, context.getCountedState(), ++round);
         }
         recordOwnDurableIndex();
-        for (int slot = 0; slot < replicators.length; slot++) {
-            if (slot != ownSlot) {
-                replicators[slot].sendPending(round, getLastIndexToSend());
-            }
+        for (int peerId : recipientIds) {
+            replicators[peerId].sendPending(round, getLastIndexToSend(peerId));
         }
         if (mayBeRolledBack || context.wasForcedInCurrentTerm()) {
             new Candidate(context, false).startElection("the quorum may have forgotten later terms", true);
@@ -168,7 +190,7 @@ final class Leader implements Role {
         } else if (isTransferring()) {
             continueTransfer();
         } else if (!context.committed.isCurrent()) {
-            startTransfer(NO_SLOT);
+            startTransfer(NO_NODE);
         }
     }
 
@@ -184,69 +206,105 @@ final class Leader implements Role {
 
     void recordOwnDurableIndex() {
         long durableIndex = log.getDurableIndex();
-        if (durableIndex > durableIndexes.getActiveValue(ownSlot)) {
+        if (durableIndex > durableIndexes.getActiveValue(ownId)) {
             context.resumeRecord.recordDurableIndex(durableIndex);
-            recordDurableIndex(ownSlot, context.getCountedState(), durableIndex);
+            recordDurableIndex(ownId, context.getCountedState(), durableIndex);
         }
     }
 
     @Override
-    public void onMessage(int slot, Envelope envelope) {
-        lastMessageNs[slot] = Math.max(lastMessageNs[slot], context.getRunningTimeNs());
+    public void onMessage(int peerId, Envelope envelope) {
+        lastMessageNs[peerId] = Math.max(lastMessageNs[peerId], context.getRunningTimeNs());
         Message message = envelope.message();
+        if (replicators[peerId] == null) {
+            replicators[peerId] = createReplicator(peerId);
+        }
         if (message instanceof AppendAccepted accepted) {
-            replicators[slot].onAccepted(accepted);
-            recordDurableIndex(slot, context.getCountedState(slot, envelope), accepted.durableIndex());
-            recordRound(slot, context.getCountedState(slot, envelope), accepted.round());
+            replicators[peerId].onAccepted(accepted);
+            changes.recordState(peerId, context.getCountedState(peerId, envelope));
+            recordDurableIndex(peerId, context.getCountedState(peerId, envelope), accepted.durableIndex());
+            recordRound(peerId, context.getCountedState(peerId, envelope), accepted.round());
         } else if (message instanceof AppendRejected rejected && rejected.round() > 0) {
-            roundRequested |= replicators[slot].onRejected(rejected, round + 1);
-            recordRound(slot, context.getCountedState(slot, envelope), rejected.round());
+            changes.recordState(peerId, null);
+            roundRequested |= replicators[peerId].onRejected(rejected, round + 1);
+            recordRound(peerId, context.getCountedState(peerId, envelope), rejected.round());
             if (envelope.senderState() == VoterState.DAMAGED) {
-                countDamagedVoter(slot, rejected.round());
+                countDamagedVoter(peerId, rejected.round());
             }
         } else if (message instanceof ReadIndexRequest request) {
             // Until the term's first entry commits, the commit index may trail that of the previous leader.
             long readIndex = Math.max(context.committed.getCommitIndex(), termStartIndex);
-            pendingReads.add(new PendingRead(round + 1, slot, new ReadIndexResponse(request.sequence(), readIndex)));
+            pendingReads.add(new PendingRead(round + 1, peerId, new ReadIndexResponse(request.sequence(), readIndex)));
             roundRequested = true;
         } else if (message instanceof Proposal proposal && !isTransferring()) {
             appendEntry(EntryType.COMMAND, proposal.payload());
-        } else if (message instanceof JoinRequest && !isTransferring()) {
-            appendJoin(new Incarnation(context.voters.getId(slot), envelope.senderIncarnation()));
+        } else if (message instanceof JoinRequest && !isTransferring() && context.voters.contains(peerId)) {
+            appendJoin(new Incarnation(peerId, envelope.senderIncarnation()));
         } else if (message instanceof AppendRequest) {
-            throw new ContradictionException(
-                    "replica " + context.voters.getId(slot) + " also leads term " + envelope.term());
+            throw new ContradictionException("replica " + peerId + " also leads term " + envelope.term());
         }
     }
 
     @Override
-    public boolean onPreVoteRequest(int slot, int logComparison) {
+    public boolean onPreVoteRequest(int peerId, int logComparison) {
         return false;
     }
 
     /** The new round finds out which entries were lost with the previous connection. */
     @Override
-    public void onPeerConnected(int slot, boolean restarted) {
+    public void onPeerConnected(int peerId, boolean restarted) {
         roundRequested = true;
         if (restarted) {
-            hasPeerRestarted = true;
-            replicators[slot] = new Replicator(context, slot);
-            durableIndexes.resetVoter(slot);
-            acknowledgedRounds.resetVoter(slot);
-            pendingReads.removeIf(read -> read.slot() == slot);
-            onPeerDisconnected(slot);
+            hasPeerRestarted |= context.voters.contains(peerId);
+            replicators[peerId] = createReplicator(peerId);
+            changes.recordState(peerId, null);
+            durableIndexes.resetVoter(peerId);
+            acknowledgedRounds.resetVoter(peerId);
+            pendingReads.removeIf(read -> read.peerId() == peerId);
+            onPeerDisconnected(peerId);
         }
+        updateRecipients();
     }
 
     @Override
-    public void onPeerDisconnected(int slot) {
-        if (slot == transferSlot) {
+    public void onPeerDisconnected(int peerId) {
+        if (peerId == transferId) {
             abortTransfer("its connection closed");
+        }
+        updateRecipients();
+    }
+
+    /** V10: the election did not know an added incarnation, so the quorum of all voters needs a new one. */
+    @Override
+    public void onMembershipChanged() {
+        hasPeerRestarted |= context.voters.getMembership().addedId() != NO_NODE;
+        roundRequested = true;
+        updateRecipients();
+    }
+
+    private void updateRecipients() {
+        recipientIds = IntStream.range(0, Membership.ID_COUNT)
+                .filter(id -> id != ownId && (context.voters.contains(id) || context.messenger.isConnected(id)))
+                .toArray();
+        for (int peerId : recipientIds) {
+            if (replicators[peerId] == null) {
+                replicators[peerId] = createReplicator(peerId);
+            }
         }
     }
 
-    private void recordDurableIndex(int slot, VoterState state, long durableIndex) {
-        durableIndexes.recordValue(slot, state, durableIndex);
+    private Replicator createReplicator(int peerId) {
+        return new Replicator(
+                context, peerId, context.voters.contains(peerId) ? log.getLastIndex() : getLastIndexToSend(peerId));
+    }
+
+    /** V6: a replica outside the list gets only committed entries. */
+    private long getLastIndexToSend(int peerId) {
+        return context.voters.contains(peerId) ? getLastIndexToSend() : context.committed.getCommitIndex();
+    }
+
+    private void recordDurableIndex(int peerId, VoterState state, long durableIndex) {
+        durableIndexes.recordValue(peerId, state, durableIndex);
         if (durableIndex > context.committed.getCommitIndex()) {
             long quorumIndex = selectQuorumValue(durableIndexes);
             // Counting replicas commits only entries of this term; earlier entries commit with them.
@@ -260,16 +318,16 @@ final class Leader implements Role {
      * A DAMAGED voter counts only in the quorum of all voters, which does not rely on its disk. So it need not store the
      * entries, only confirm the term after they were appended, and the others can rejoin while it fetches its state.
      */
-    private void countDamagedVoter(int slot, long answeredRound) {
-        TermCheck check = termChecks[slot];
+    private void countDamagedVoter(int peerId, long answeredRound) {
+        TermCheck check = termChecks[peerId];
         if (answeredRound >= check.round()) {
-            recordDurableIndex(slot, VoterState.DAMAGED, check.lastIndex());
-            termChecks[slot] = new TermCheck(round + 1, log.getLastIndex());
+            recordDurableIndex(peerId, VoterState.DAMAGED, check.lastIndex());
+            termChecks[peerId] = new TermCheck(round + 1, log.getLastIndex());
         }
     }
 
-    private void recordRound(int slot, VoterState state, long acknowledgedRound) {
-        acknowledgedRounds.recordValue(slot, state, acknowledgedRound);
+    private void recordRound(int peerId, VoterState state, long acknowledgedRound) {
+        acknowledgedRounds.recordValue(peerId, state, acknowledgedRound);
         long quorumRound = acknowledgedRound > confirmedRound ? selectQuorumValue(acknowledgedRounds) : 0;
         if (quorumRound <= confirmedRound) {
             return;
@@ -279,7 +337,7 @@ final class Leader implements Role {
         confirmedNs = context.getRunningTimeNs();
         while (!pendingReads.isEmpty() && pendingReads.element().round() <= confirmedRound) {
             PendingRead read = pendingReads.remove();
-            context.send(read.slot(), read.response());
+            context.send(read.peerId(), read.response());
         }
     }
 
@@ -306,22 +364,22 @@ final class Leader implements Role {
 
     /** The target campaigns once it has the whole log and that is committed, so that no proposal's outcome is unknown. */
     private void continueTransfer() {
-        long readyIndex = Math.min(durableIndexes.getActiveValue(transferSlot), context.committed.getCommitIndex());
+        long readyIndex = Math.min(durableIndexes.getActiveValue(transferId), context.committed.getCommitIndex());
         long elapsedNs = context.getRunningTimeNs() - transferStartNs;
         if (elapsedNs > context.settings.electionTimeoutNs()) {
             abandonUnsentEntries();
         }
         if (elapsedNs > context.settings.electionTimeoutNs()
                 && confirmedRound <= transferStartRound
-                && context.slowVoters.get(ownSlot)) {
+                && context.slowVoters.get(ownId)) {
             // Delayed heartbeats would prevent an election for as long as this voter sends new ones.
-            context.send(transferSlot, new TimeoutNow());
+            context.send(transferId, new TimeoutNow());
             context.becomeFollower("this replica is too slow to complete the transfer");
         } else if (elapsedNs > context.settings.quorumTimeoutNs()) {
             abortTransfer("it timed out");
         } else if (readyIndex >= getLastIndexToSend() && transferSentRound < round) {
             transferSentRound = round;
-            context.send(transferSlot, new TimeoutNow());
+            context.send(transferId, new TimeoutNow());
         }
     }
 
@@ -332,10 +390,11 @@ final class Leader implements Role {
     private void abandonUnsentEntries() {
         long sentIndex = termStartIndex;
         int activeCount = 0;
-        for (int slot = 0; slot < replicators.length; slot++) {
-            if (slot != ownSlot) {
-                sentIndex = Math.max(sentIndex, replicators[slot].getSentIndex());
-                activeCount += durableIndexes.getActiveValue(slot) > 0 && lastMessageNs[slot] > transferStartNs ? 1 : 0;
+        for (int peerId : context.voters.getIds()) {
+            if (peerId != ownId) {
+                sentIndex = Math.max(sentIndex, replicators[peerId].getSentIndex());
+                activeCount +=
+                        durableIndexes.getActiveValue(peerId) > 0 && lastMessageNs[peerId] > transferStartNs ? 1 : 0;
             }
         }
         if (activeCount >= context.voters.getMajority()) {
@@ -348,43 +407,44 @@ final class Leader implements Role {
     }
 
     private void abortTransfer(String cause) {
-        int targetId = context.voters.getId(transferSlot);
-        transferSlot = NO_SLOT;
+        int targetId = transferId;
+        transferId = NO_NODE;
         transferIndex = Long.MAX_VALUE;
         context.reportRole("aborted the transfer to replica " + targetId + " because " + cause);
     }
 
-    void resignTo(int successorSlot, String cause) {
-        if (successorSlot != NO_SLOT) {
-            context.send(successorSlot, new TimeoutNow());
+    void resignTo(int successorId, String cause) {
+        if (successorId != NO_NODE) {
+            context.send(successorId, new TimeoutNow());
         }
         context.becomeFollower(cause);
     }
 
     /** Prefers a follower that is not slow, then the most durable entries, then the one that responded last. */
     private int findBestSuccessor() {
-        int bestSlot = NO_SLOT;
-        for (int slot = 0; slot < replicators.length; slot++) {
-            if (isEligibleSuccessor(slot) && (bestSlot == NO_SLOT || compareProgress(slot, bestSlot) > 0)) {
-                bestSlot = slot;
+        int bestId = NO_NODE;
+        for (int peerId : context.voters.getIds()) {
+            if (isEligibleSuccessor(peerId) && (bestId == NO_NODE || compareProgress(peerId, bestId) > 0)) {
+                bestId = peerId;
             }
         }
-        return bestSlot;
+        return bestId;
     }
 
-    private int compareProgress(int slot, int otherSlot) {
-        if (context.slowVoters.get(slot) != context.slowVoters.get(otherSlot)) {
-            return context.slowVoters.get(slot) ? -1 : 1;
+    private int compareProgress(int peerId, int otherId) {
+        if (context.slowVoters.get(peerId) != context.slowVoters.get(otherId)) {
+            return context.slowVoters.get(peerId) ? -1 : 1;
         }
-        int byIndex = Long.compare(durableIndexes.getActiveValue(slot), durableIndexes.getActiveValue(otherSlot));
+        int byIndex = Long.compare(durableIndexes.getActiveValue(peerId), durableIndexes.getActiveValue(otherId));
         return byIndex != 0
                 ? byIndex
-                : Long.compare(acknowledgedRounds.getActiveValue(slot), acknowledgedRounds.getActiveValue(otherSlot));
+                : Long.compare(acknowledgedRounds.getActiveValue(peerId), acknowledgedRounds.getActiveValue(otherId));
     }
 
-    private boolean isEligibleSuccessor(int slot) {
-        return context.servingPeers.get(slot)
-                && context.messenger.isConnected(slot)
-                && durableIndexes.getActiveValue(slot) > 0;
+    private boolean isEligibleSuccessor(int peerId) {
+        return context.voters.contains(peerId)
+                && context.servingPeers.get(peerId)
+                && context.messenger.isConnected(peerId)
+                && durableIndexes.getActiveValue(peerId) > 0;
     }
 }

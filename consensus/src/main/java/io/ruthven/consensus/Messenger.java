@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.Queue;
 import java.util.StringJoiner;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,32 +38,36 @@ final class Messenger {
         String disconnectionCause = "down";
     }
 
-    private record HeldMessage(int slot, Envelope envelope) {}
+    private record HeldMessage(int peerId, Envelope envelope) {}
 
-    private final VoterSet voters;
-    private final int voterSetHash;
+    private final Voters voters;
     private final UUID incarnation;
     private final PersistentState persistent;
     private final RaftHost host;
-    private final Peer[] peers;
+    private final BooleanSupplier hasLoadedCheckpoint;
+    private final Peer[] peers = new Peer[Membership.ID_COUNT];
     private final Queue<HeldMessage> heldMessages = new ArrayDeque<>();
     private final Queue<Envelope> localMessages = new ArrayDeque<>();
     private final ByteWriter writer = new ByteWriter();
 
-    Messenger(VoterSet voters, UUID incarnation, PersistentState persistent, RaftHost host) {
+    Messenger(
+            Voters voters,
+            UUID incarnation,
+            PersistentState persistent,
+            RaftHost host,
+            BooleanSupplier hasLoadedCheckpoint) {
         this.voters = voters;
-        this.voterSetHash = voters.getIds().hashCode();
+        this.hasLoadedCheckpoint = hasLoadedCheckpoint;
         this.incarnation = incarnation;
         this.persistent = persistent;
         this.host = host;
-        peers = new Peer[voters.getCount()];
-        Arrays.setAll(peers, slot -> new Peer());
-        peers[voters.getOwnSlot()].incarnation = incarnation;
+        Arrays.setAll(peers, peerId -> new Peer());
+        peers[voters.getOwnId()].incarnation = incarnation;
     }
 
     /** Returns whether {@code peerIncarnation} differs from the one of the previous handshake. */
-    boolean onConnected(int slot, UUID peerIncarnation) {
-        Peer peer = peers[slot];
+    boolean onConnected(int peerId, UUID peerIncarnation) {
+        Peer peer = peers[peerId];
         boolean restarted = !peerIncarnation.equals(peer.incarnation);
         peer.incarnation = peerIncarnation;
         peer.connected = true;
@@ -71,17 +76,23 @@ final class Messenger {
         return restarted;
     }
 
-    void onDisconnected(int slot) {
-        peers[slot].connected = false;
-        peers[slot].disconnectionCause = "down";
+    void onDisconnected(int peerId) {
+        peers[peerId].connected = false;
+        peers[peerId].disconnectionCause = "down";
     }
 
-    void onClusterMismatch(int slot) {
-        peers[slot].disconnectionCause = "a member of another cluster, according to its last handshake";
+    void onClusterMismatch(int peerId) {
+        peers[peerId].disconnectionCause = "a member of another cluster, according to its last handshake";
     }
 
-    boolean isConnected(int slot) {
-        return peers[slot].connected;
+    boolean isConnected(int peerId) {
+        return peers[peerId].connected;
+    }
+
+    /** Returns the incarnation of the latest handshake, or null. */
+    @Nullable
+    UUID getIncarnation(int peerId) {
+        return peers[peerId].incarnation;
     }
 
     boolean hasHeardOfCluster() {
@@ -89,23 +100,23 @@ final class Messenger {
     }
 
     boolean isConnectedToAllPeers() {
-        for (int slot = 0; slot < peers.length; slot++) {
-            if (slot != voters.getOwnSlot() && !peers[slot].connected) {
+        for (int peerId : voters.getIds()) {
+            if (peerId != voters.getOwnId() && !peers[peerId].connected) {
                 return false;
             }
         }
         return true;
     }
 
-    void send(int slot, VoterState ownState, @Nullable UUID resumedJoinId, Message message) {
+    void send(int peerId, VoterState ownState, @Nullable UUID resumedJoinId, Message message) {
         UUID clusterId = persistent.getClusterId();
-        UUID recipient = peers[slot].incarnation;
+        UUID recipient = peers[peerId].incarnation;
         if (clusterId == null || recipient == null) {
             return;
         }
         Envelope envelope = new Envelope(
                 clusterId,
-                voterSetHash,
+                voters.getListHash(),
                 incarnation,
                 recipient,
                 ownState,
@@ -113,16 +124,16 @@ final class Messenger {
                 persistent.getTerm(),
                 message);
         if (heldMessages.isEmpty() && persistent.isDurable()) {
-            transmitEnvelope(slot, envelope);
+            transmitEnvelope(peerId, envelope);
         } else if (heldMessages.size() < MAX_HELD_MESSAGES) {
-            heldMessages.add(new HeldMessage(slot, envelope));
+            heldMessages.add(new HeldMessage(peerId, envelope));
         }
     }
 
     void releaseHeldMessages() {
         while (!heldMessages.isEmpty() && persistent.isDurable()) {
             HeldMessage held = heldMessages.remove();
-            transmitEnvelope(held.slot(), held.envelope());
+            transmitEnvelope(held.peerId(), held.envelope());
         }
     }
 
@@ -133,25 +144,29 @@ final class Messenger {
         }
     }
 
-    /** Decodes a frame from {@code slot}. Returns null if it must be discarded. */
+    /** Decodes a frame from {@code peerId}. Returns null if it must be discarded. */
     @Nullable
-    Envelope receiveFrame(int slot, ByteReader frame) {
+    Envelope receiveFrame(int peerId, ByteReader frame) {
         Envelope envelope = EnvelopeCodec.decode(frame);
-        Peer peer = peers[slot];
+        Peer peer = peers[peerId];
         if (!envelope.senderIncarnation().equals(peer.incarnation)
                 || !envelope.recipientIncarnation().equals(incarnation)) {
             return null;
         }
-        if (envelope.voterSetHash() != voterSetHash) {
+        if (!voters.acceptsListHash(envelope.voterSetHash())) {
             peer.condition = "configured with other voters";
             return null;
         }
         peer.clusterId = envelope.clusterId();
-        if (!envelope.clusterId().equals(persistent.getClusterId()) && !tryAdoptClusterId(slot, envelope)) {
+        boolean isOtherCluster = !envelope.clusterId().equals(persistent.getClusterId());
+        if (isOtherCluster && !tryAdoptClusterId(peerId, envelope)) {
             peer.condition = persistent.getClusterId() == null
                     ? envelope.senderState() + " in cluster " + envelope.clusterId()
                     : "a member of another cluster, " + envelope.clusterId();
             return null;
+        }
+        if (envelope.message() instanceof AppendRequest || envelope.message() instanceof VoteRequest) {
+            voters.verifyBootstrapList(envelope.voterSetHash(), isOtherCluster, hasLoadedCheckpoint.getAsBoolean());
         }
         peer.condition = envelope.senderState().name();
         return envelope;
@@ -159,11 +174,11 @@ final class Messenger {
 
     String describePeers() {
         StringJoiner description = new StringJoiner(", ");
-        for (int slot = 0; slot < peers.length; slot++) {
-            if (slot != voters.getOwnSlot()) {
-                Peer peer = peers[slot];
-                description.add("replica " + voters.getId(slot) + " is "
-                        + (peer.connected ? peer.condition : peer.disconnectionCause));
+        for (int peerId : voters.listPresumedIds()) {
+            if (peerId != voters.getOwnId()) {
+                Peer peer = peers[peerId];
+                description.add(
+                        "replica " + peerId + " is " + (peer.connected ? peer.condition : peer.disconnectionCause));
             }
         }
         return description.toString();
@@ -172,17 +187,17 @@ final class Messenger {
     /**
      * An empty disk takes its peers' cluster ID and stays damaged. So does one that was bootstrapped by mistake: it is
      * still in term 0, while its peers have held an election. A single peer may have the disk of another cluster, so the ID must come from a leader or from a candidate that has won its pre-vote. */
-    private boolean tryAdoptClusterId(int slot, Envelope envelope) {
+    private boolean tryAdoptClusterId(int peerId, Envelope envelope) {
         if (persistent.getClusterId() != null && (persistent.getTerm() > 0 || envelope.term() == 0)) {
             return false;
         }
         if (envelope.message() instanceof VoteRequest request && request.preVote()) {
             // The grant of a DAMAGED voter counts only in the quorum of all voters, which a foreign one never has.
             transmitEnvelope(
-                    slot,
+                    peerId,
                     new Envelope(
                             envelope.clusterId(),
-                            voterSetHash,
+                            voters.getListHash(),
                             incarnation,
                             envelope.senderIncarnation(),
                             VoterState.DAMAGED,
@@ -200,13 +215,13 @@ final class Messenger {
         return adopt;
     }
 
-    private void transmitEnvelope(int slot, Envelope envelope) {
-        if (slot == voters.getOwnSlot()) {
+    private void transmitEnvelope(int peerId, Envelope envelope) {
+        if (peerId == voters.getOwnId()) {
             localMessages.add(envelope);
         } else {
             writer.setLength(HEADER_BYTES);
             EnvelopeCodec.encode(envelope, writer);
-            host.send(voters.getId(slot), writer.getArray(), HEADER_BYTES, writer.getLength() - HEADER_BYTES);
+            host.send(peerId, writer.getArray(), HEADER_BYTES, writer.getLength() - HEADER_BYTES);
         }
     }
 }

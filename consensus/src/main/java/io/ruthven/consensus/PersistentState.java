@@ -1,5 +1,6 @@
 package io.ruthven.consensus;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -12,25 +13,52 @@ final class PersistentState {
     private boolean changed;
     private boolean recorded;
 
-    PersistentState(RaftLog log, VoterSet voters, ResumeRecord resumeRecord) {
+    PersistentState(RaftLog log, int ownId, List<Integer> configuredIds, ResumeRecord resumeRecord) {
         this.log = log;
         this.resumeRecord = resumeRecord;
         HardState saved = log.getHardState();
-        if (saved == null) {
-            current = new HardState(voters.getOwnId(), voters.getIds(), null, 0, null, true);
-            changed = true;
-        } else if (saved.nodeId() == voters.getOwnId() && saved.voterIds().equals(voters.getIds())) {
-            current = saved;
-        } else {
-            throw new IllegalArgumentException("the data directory belongs to replica " + saved.nodeId() + " of voters "
-                    + saved.voterIds() + ", but the configuration names replica " + voters.getOwnId() + " of voters "
-                    + voters.getIds() + "; the voter set cannot change");
+        if (saved != null && saved.nodeId() != ownId) {
+            throw new IllegalArgumentException("the data directory belongs to replica " + saved.nodeId()
+                    + ", but the configuration names replica " + ownId);
+        }
+        current = saved != null ? saved : new HardState(ownId, configuredIds, null, 0, null, true);
+        changed = saved == null;
+        if (current.clusterId() == null) {
+            setBootstrapIds(configuredIds);
+        } else if (!current.voterIds().isEmpty() && (current.voterIds().size() == 1) != (configuredIds.size() == 1)) {
+            throw new IllegalArgumentException("the data directory belongs to a cluster that began with the voters "
+                    + current.voterIds() + ", but the configuration names the voters " + configuredIds
+                    + "; only a restore changes between one voter and several");
         }
         advanceTerm(log.getTermAt(log.getLastIndex()));
         // A later write would delay the responses of a voter that already counts.
         if (!hasForeignResumeRecord()) {
             adoptResumeLocation();
         }
+    }
+
+    HardState getHardState() {
+        return current;
+    }
+
+    List<Integer> getBootstrapIds() {
+        return current.voterIds();
+    }
+
+    void setBootstrapIds(List<Integer> voterIds) {
+        if (!voterIds.equals(current.voterIds())) {
+            replaceState(current.withVoterIds(voterIds));
+        }
+    }
+
+    /** Returns false unless {@code committed} is a later list of this cluster. */
+    boolean tryRaiseMembership(Membership committed) {
+        HardState raised = current.withMembership(committed);
+        if (raised.equals(current)) {
+            return false;
+        }
+        replaceState(raised);
+        return true;
     }
 
     long getTerm() {

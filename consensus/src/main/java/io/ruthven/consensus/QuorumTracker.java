@@ -7,63 +7,70 @@ package io.ruthven.consensus;
  * acknowledgement counts with the state that its sender had when it sent it.
  */
 final class QuorumTracker {
-    private final long[] values;
-    private final long[] undamagedValues;
-    private final long[] activeValues;
-    private final int majority;
+    private final long[] values = new long[Membership.ID_COUNT];
+    private final long[] undamagedValues = new long[Membership.ID_COUNT];
+    private final long[] activeValues = new long[Membership.ID_COUNT];
+    private final Voters voters;
 
-    QuorumTracker(VoterSet voters) {
-        values = new long[voters.getCount()];
-        undamagedValues = new long[voters.getCount()];
-        activeValues = new long[voters.getCount()];
-        majority = voters.getMajority();
+    QuorumTracker(Voters voters) {
+        this.voters = voters;
     }
 
-    void recordValue(int slot, VoterState state, long value) {
-        values[slot] = Math.max(values[slot], value);
+    /** V5: discards the acknowledgement of a replica outside the list. */
+    void recordValue(int peerId, VoterState state, long value) {
+        if (!voters.contains(peerId)) {
+            return;
+        }
+        values[peerId] = Math.max(values[peerId], value);
         if (state != VoterState.DAMAGED) {
-            undamagedValues[slot] = Math.max(undamagedValues[slot], value);
+            undamagedValues[peerId] = Math.max(undamagedValues[peerId], value);
         }
         if (state == VoterState.ACTIVE) {
-            activeValues[slot] = Math.max(activeValues[slot], value);
+            activeValues[peerId] = Math.max(activeValues[peerId], value);
         }
     }
 
     /** Discards the acknowledgements of a voter's previous incarnation. */
-    void resetVoter(int slot) {
-        values[slot] = 0;
-        undamagedValues[slot] = 0;
-        activeValues[slot] = 0;
+    void resetVoter(int peerId) {
+        values[peerId] = 0;
+        undamagedValues[peerId] = 0;
+        activeValues[peerId] = 0;
     }
 
-    long getValue(int slot) {
-        return values[slot];
+    long getValue(int peerId) {
+        return values[peerId];
     }
 
-    long getActiveValue(int slot) {
-        return activeValues[slot];
+    long getActiveValue(int peerId) {
+        return activeValues[peerId];
     }
 
     /** Returns the highest value that a quorum has acknowledged, or 0. */
     long getQuorumValue() {
-        long unanimousValue = Math.min(selectHighest(values, values.length), selectHighest(undamagedValues, majority));
+        long unanimousValue = Math.min(
+                selectHighest(values, voters.getIds(), voters.getCount()),
+                selectMajorityValue(undamagedValues, voters));
         return Math.max(getActiveMajorityValue(), unanimousValue);
     }
 
     long getActiveMajorityValue() {
-        return selectHighest(activeValues, majority);
+        return selectMajorityValue(activeValues, voters);
     }
 
-    /** Returns the highest value that at least {@code requiredCount} elements reach. */
-    static long selectHighest(long[] elements, int requiredCount) {
+    /** Returns the highest value that a majority of {@code voters} reaches. */
+    static long selectMajorityValue(long[] valuesById, Voters voters) {
+        return selectHighest(valuesById, voters.getIds(), voters.getMajority());
+    }
+
+    private static long selectHighest(long[] valuesById, int[] ids, int requiredCount) {
         long highest = 0;
-        for (long candidate : elements) {
+        for (int candidateId : ids) {
             int count = 0;
-            for (long element : elements) {
-                count += element >= candidate ? 1 : 0;
+            for (int id : ids) {
+                count += valuesById[id] >= valuesById[candidateId] ? 1 : 0;
             }
             if (count >= requiredCount) {
-                highest = Math.max(highest, candidate);
+                highest = Math.max(highest, valuesById[candidateId]);
             }
         }
         return highest;

@@ -3,13 +3,14 @@ package io.ruthven.consensus;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a voter that outlives its roles. */
 final class RaftContext {
-    final VoterSet voters;
+    final Voters voters;
     final RaftSettings settings;
     final RaftLog log;
     final RaftHost host;
@@ -23,15 +24,15 @@ final class RaftContext {
     final ElectionTimeout electionTimeout;
     final ForcedMembers forcedMembers;
 
-    /** The slots of the peers that could take over the leadership without first replaying their log. */
+    /** The IDs of the peers that could take over the leadership without first replaying their log. */
     final BitSet servingPeers = new BitSet();
 
     final BitSet slowVoters = new BitSet();
 
-    /** By slot, the peer's {@link RaftNode#getSilenceLimitNs}; {@link Long#MAX_VALUE} until it reports one. */
+    /** By ID, the peer's {@link RaftNode#getSilenceLimitNs}; {@link Long#MAX_VALUE} until it reports one. */
     final long[] silenceLimitsNs;
 
-    /** By slot, when a leader reported that it hears no majority; {@link Long#MAX_VALUE} unless that still holds. */
+    /** By ID, when a leader reported that it hears no majority; {@link Long#MAX_VALUE} unless that still holds. */
     private final long[] unansweredSinceNs;
 
     private Role role;
@@ -44,30 +45,31 @@ final class RaftContext {
     private long lastDiskProgressNs;
 
     RaftContext(
-            VoterSet voters,
+            int ownId,
+            List<Integer> configuredIds,
             RaftSettings settings,
             RaftLog log,
             ByteBuffer resumeMemory,
             RaftHost host,
             RandomGenerator random) {
-        this.voters = voters;
         this.settings = settings;
         this.log = log;
         this.host = host;
         this.random = random;
-        self = new Incarnation(voters.getOwnId(), new UUID(random.nextLong(), random.nextLong()));
+        self = new Incarnation(ownId, new UUID(random.nextLong(), random.nextLong()));
         resumeRecord = new ResumeRecord(resumeMemory, log);
         resumedJoinId = resumeRecord.getJoinId();
         active = resumedJoinId != null;
         lastJoins = new LastJoins(log);
-        persistent = new PersistentState(log, voters, resumeRecord);
-        messenger = new Messenger(voters, self.id(), persistent, host);
-        committed = new CommittedLog(log, host, self, lastJoins, resumeRecord);
+        persistent = new PersistentState(log, ownId, configuredIds, resumeRecord);
+        voters = new Voters(ownId, configuredIds, log, persistent, this::onMembershipChanged);
+        committed = new CommittedLog(log, host, self, lastJoins, voters, resumeRecord);
+        messenger = new Messenger(voters, self.id(), persistent, host, committed::isLoaded);
         electionTimeout = new ElectionTimeout(settings);
         forcedMembers = new ForcedMembers(this);
-        unansweredSinceNs = new long[voters.getCount()];
+        unansweredSinceNs = new long[Membership.ID_COUNT];
         Arrays.fill(unansweredSinceNs, Long.MAX_VALUE);
-        silenceLimitsNs = new long[voters.getCount()];
+        silenceLimitsNs = new long[Membership.ID_COUNT];
         Arrays.fill(silenceLimitsNs, Long.MAX_VALUE);
         role = new Follower(this);
     }
@@ -100,26 +102,26 @@ final class RaftContext {
         }
     }
 
-    void setUnanswered(int slot, boolean isUnanswered) {
-        unansweredSinceNs[slot] = isUnanswered ? Math.min(unansweredSinceNs[slot], runningTimeNs) : Long.MAX_VALUE;
+    void setUnanswered(int peerId, boolean isUnanswered) {
+        unansweredSinceNs[peerId] = isUnanswered ? Math.min(unansweredSinceNs[peerId], runningTimeNs) : Long.MAX_VALUE;
     }
 
-    /** Counts the longest extension of the election timeout as elapsed, for as long as {@code slot} is unanswered. */
-    void skipTimeoutExtension(int slot) {
+    /** Counts the longest extension of the election timeout as elapsed, for as long as {@code peerId} is unanswered. */
+    void skipTimeoutExtension(int peerId) {
         long extensionNs = Math.max(0, settings.quorumTimeoutNs() - settings.electionTimeoutNs());
-        if (getUnansweredNs(slot) > 0) {
-            unansweredSinceNs[slot] = Math.min(unansweredSinceNs[slot], runningTimeNs - extensionNs);
+        if (getUnansweredNs(peerId) > 0) {
+            unansweredSinceNs[peerId] = Math.min(unansweredSinceNs[peerId], runningTimeNs - extensionNs);
         }
     }
 
     /**
-     * Returns for how long the leader in {@code slot} has heard no majority, or 0. Only this voter's running time counts,
+     * Returns for how long the leader {@code peerId} has heard no majority, or 0. Only this voter's running time counts,
      * so a stall of the followers does not count against their leader.
      */
-    long getUnansweredNs(int slot) {
-        return slot == VoterSet.NO_SLOT || unansweredSinceNs[slot] == Long.MAX_VALUE
+    long getUnansweredNs(int peerId) {
+        return peerId == RaftNode.NO_NODE || unansweredSinceNs[peerId] == Long.MAX_VALUE
                 ? 0
-                : runningTimeNs - unansweredSinceNs[slot] + settings.getUnansweredTimeoutNs();
+                : runningTimeNs - unansweredSinceNs[peerId] + settings.getUnansweredTimeoutNs();
     }
 
     boolean isDiskStalled() {
@@ -152,16 +154,22 @@ final class RaftContext {
 
     /** Returns the state with which this voter counts its own vote or acknowledgement. */
     VoterState getCountedState() {
-        return verifyState(voters.getOwnSlot(), getVoterState(), resumedJoinId);
+        return verifyState(self.nodeId(), self.id(), getVoterState(), resumedJoinId);
     }
 
-    VoterState getCountedState(int slot, Envelope response) {
-        return verifyState(slot, response.senderState(), response.resumedJoinId());
+    VoterState getCountedState(int peerId, Envelope response) {
+        return verifyState(peerId, response.senderIncarnation(), response.senderState(), response.resumedJoinId());
     }
 
-    /** A machine that was replaced cannot know it, so the voter that counts checks its own log for a later JOIN. */
-    private VoterState verifyState(int slot, VoterState claimed, @Nullable UUID joinId) {
-        return joinId == null || lastJoins.isLastJoin(voters.getId(slot), joinId) ? claimed : VoterState.RECOVERING;
+    /**
+     * A machine that was replaced cannot know it, so the voter that counts checks its own log for a later JOIN. By V4, an
+     * added incarnation counts before it knows of its addition.
+     */
+    private VoterState verifyState(int peerId, UUID incarnation, VoterState claimed, @Nullable UUID joinId) {
+        if (claimed == VoterState.RECOVERING && isPromoted(new Incarnation(peerId, incarnation))) {
+            return VoterState.ACTIVE;
+        }
+        return joinId == null || lastJoins.isLastJoin(peerId, joinId) ? claimed : VoterState.RECOVERING;
     }
 
     /** Returns whether this voter is ACTIVE by the JOIN of an earlier process. */
@@ -177,8 +185,21 @@ final class RaftContext {
         committed.requireOwnJoin();
     }
 
+    /** Outside the list, and through its own addition, a replica serves as a learner does: after a read index. */
     boolean isServing() {
-        return active && committed.isCurrent();
+        return committed.isCurrent() && (active || !voters.containsSelf() || isPromoted(self));
+    }
+
+    private boolean isPromoted(Incarnation incarnation) {
+        return voters.getMembership().promotions().contains(incarnation);
+    }
+
+    private void onMembershipChanged() {
+        role.onMembershipChanged();
+        if (voters.getMembership().isLogged()) {
+            host.onStatusChanged("the voters are " + voters.getMembership().voterIds() + " from index "
+                    + voters.getMembership().index());
+        }
     }
 
     /** Returns whether clients would wait for a load or a replay if this voter won an election. */
@@ -223,16 +244,16 @@ final class RaftContext {
         return low;
     }
 
-    void send(int slot, Message message) {
-        messenger.send(slot, getVoterState(), resumedJoinId, message);
+    void send(int peerId, Message message) {
+        messenger.send(peerId, getVoterState(), resumedJoinId, message);
     }
 
     /** Returns false if no leader is known. The leader may be this voter. */
     boolean trySendToLeader(Message message) {
-        int leaderSlot = role.getLeaderSlot();
-        if (leaderSlot != VoterSet.NO_SLOT) {
-            send(leaderSlot, message);
+        int leaderId = role.getLeaderId();
+        if (leaderId != RaftNode.NO_NODE) {
+            send(leaderId, message);
         }
-        return leaderSlot != VoterSet.NO_SLOT;
+        return leaderId != RaftNode.NO_NODE;
     }
 }

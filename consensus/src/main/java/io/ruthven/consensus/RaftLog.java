@@ -69,9 +69,13 @@ public interface RaftLog {
     /** Discards every entry and sets the base to a durable checkpoint's {@code index} and {@code term}. */
     void reset(long index, long term);
 
+    /** Returns, from memory, the last VOTERS entry of the log, or null. It may be at or below the base index. */
+    @Nullable
+    LogEntry findLastVotersEntry();
+
     /**
-     * Returns an index from {@code firstIndex} on, possibly beyond the log's end. No entry between the two that was on
-     * the disk at the start is a JOIN.
+     * Returns an index from {@code firstIndex} on, possibly beyond the log's end. No entry between the two is a JOIN or
+     * a VOTERS entry.
      */
     default long findJoinCandidate(long firstIndex) {
         return firstIndex;

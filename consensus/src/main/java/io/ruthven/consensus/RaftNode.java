@@ -17,7 +17,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One incarnation of a voter. In each iteration of its loop, the host delivers events, applies the results of {@link
+ * One incarnation of a voter, or of a replica that follows the leader before its addition or after its removal. In each iteration of its loop, the host delivers events, applies the results of {@link
  * #pollCommittedEntry}, proposes, and finally calls {@link #tick}.
  *
  * <p>A {@link ContradictionException} from any method is fatal.
@@ -27,13 +27,15 @@ public final class RaftNode implements ReplicatedLog {
     public static final long NO_INDEX = -1;
 
     private final RaftContext context;
-    private final VoterSet voters;
+    private final Voters voters;
     private final Recovery recovery;
     private final ReadIndexRequests readIndexRequests;
     private final Consumer<Envelope> localReceiver;
 
-    /** Starts as a follower. Throws {@link IllegalArgumentException} if the IDs differ from those that {@code log} holds.
+    /**
+     * Starts as a follower. Throws {@link IllegalArgumentException} if {@code log} belongs to another replica.
      *
+     * @param voterIds the configured voters, which matter only until the log or the hard state holds a list
      * @param resumeMemory holds the {@link ResumeRecord}; all zeros if there is none
      */
     public RaftNode(
@@ -44,11 +46,42 @@ public final class RaftNode implements ReplicatedLog {
             ByteBuffer resumeMemory,
             RaftHost host,
             RandomGenerator random) {
-        voters = new VoterSet(nodeId, voterIds);
-        context = new RaftContext(voters, settings, log, resumeMemory, host, random);
+        context =
+                new RaftContext(nodeId, voterIds.stream().sorted().toList(), settings, log, resumeMemory, host, random);
+        voters = context.voters;
         readIndexRequests = new ReadIndexRequests(context);
         recovery = new Recovery(context, readIndexRequests);
-        localReceiver = envelope -> dispatchEnvelope(voters.getOwnSlot(), envelope);
+        localReceiver = envelope -> dispatchEnvelope(voters.getOwnId(), envelope);
+    }
+
+    /** Takes over from a learner in the same process. It must precede every other call. */
+    public void continueLearner(LearnerProgress progress) {
+        // A learner's configuration is never compared with that of the voters.
+        if (getClusterId() != null) {
+            context.persistent.setBootstrapIds(List.of());
+            voters.refreshList();
+        }
+        context.committed.continueLearner(progress);
+    }
+
+    @Override
+    public Membership getMembership() {
+        return voters.getMembership();
+    }
+
+    /** Returns whether this replica's own list contains it. */
+    public boolean isVoter() {
+        return voters.containsSelf();
+    }
+
+    /** Returns the voters or, while this replica knows no list, the configured ones. */
+    public List<Integer> listPresumedVoterIds() {
+        return voters.listPresumedIds();
+    }
+
+    /** Returns null unless this voter leads. */
+    public @Nullable VoterChanges findVoterChanges() {
+        return context.getRole() instanceof Leader leader ? leader.getVoterChanges() : null;
     }
 
     /**
@@ -69,28 +102,27 @@ public final class RaftNode implements ReplicatedLog {
 
     /** Reports a completed handshake. From now on, messages of the peer's other incarnations are discarded. */
     public void onPeerConnected(int peerId, UUID incarnation) {
-        int slot = voters.getSlot(peerId);
-        context.getRole().onPeerConnected(slot, context.messenger.onConnected(slot, incarnation));
+        context.getRole().onPeerConnected(peerId, context.messenger.onConnected(peerId, incarnation));
     }
 
     /** Reports whether a connected peer serves and is close to the commit index. It only selects targets of a transfer. */
     public void setPeerServing(int peerId, boolean isServing) {
-        context.servingPeers.set(voters.getSlot(peerId), isServing);
+        context.servingPeers.set(peerId, isServing);
     }
 
     /** Reports whether a voter, possibly this one, is slow. It is then the last choice as a leader. */
     public void setSlow(int voterId, boolean isSlow) {
-        context.slowVoters.set(voters.getSlot(voterId), isSlow);
+        context.slowVoters.set(voterId, isSlow);
     }
 
     /** Reports the latest result of a peer's {@link #isUnansweredLeader}. While it is true, that leader counts as silent. */
     public void setPeerUnanswered(int peerId, boolean isUnanswered) {
-        context.setUnanswered(voters.getSlot(peerId), isUnanswered);
+        context.setUnanswered(peerId, isUnanswered);
     }
 
     /** Reports that a peer's messages queue in the network. That is no stall, so an unanswered leader gets no extended timeout. */
     public void onPeerSaturated(int peerId) {
-        context.skipTimeoutExtension(voters.getSlot(peerId));
+        context.skipTimeoutExtension(peerId);
     }
 
     /** Returns whether this voter leads and no longer hears a majority. The host tells the peers of each change at once. */
@@ -110,19 +142,18 @@ public final class RaftNode implements ReplicatedLog {
 
     /** Reports the latest result of a peer's {@link #getSilenceLimitNs}. */
     public void setPeerSilenceLimit(int peerId, long limitNs) {
-        context.silenceLimitsNs[voters.getSlot(peerId)] = limitNs;
+        context.silenceLimitsNs[peerId] = limitNs;
     }
 
     /** Reports a closed connection. If the peer is the leader, a pre-vote starts without the election timeout. */
     public void onPeerDisconnected(int peerId) {
-        int slot = voters.getSlot(peerId);
-        context.messenger.onDisconnected(slot);
-        context.getRole().onPeerDisconnected(slot);
+        context.messenger.onDisconnected(peerId);
+        context.getRole().onPeerDisconnected(peerId);
     }
 
     /** Reports a handshake that failed on {@link #getFinalClusterId}. It affects only the status. */
     public void onClusterMismatch(int peerId) {
-        context.messenger.onClusterMismatch(voters.getSlot(peerId));
+        context.messenger.onClusterMismatch(peerId);
     }
 
     /**
@@ -131,10 +162,9 @@ public final class RaftNode implements ReplicatedLog {
      * @throws io.ruthven.protocol.MalformedDataException if the frame cannot be decoded; nothing has changed
      */
     public void onMessage(int peerId, byte[] frame, int offset, int length) {
-        int slot = voters.getSlot(peerId);
-        Envelope envelope = context.messenger.receiveFrame(slot, new ByteReader(frame, offset, length));
+        Envelope envelope = context.messenger.receiveFrame(peerId, new ByteReader(frame, offset, length));
         if (envelope != null) {
-            dispatchEnvelope(slot, envelope);
+            dispatchEnvelope(peerId, envelope);
         }
     }
 
@@ -185,14 +215,17 @@ public final class RaftNode implements ReplicatedLog {
      * Returns false if this voter does not lead or the target is not a connected, serving follower.
      */
     public boolean transferLeadership(int targetId) {
-        int targetSlot = targetId == NO_NODE ? VoterSet.NO_SLOT : voters.getSlot(targetId);
-        return context.getRole() instanceof Leader leader && leader.startTransfer(targetSlot);
+        if (targetId != NO_NODE && !voters.contains(targetId)) {
+            throw new IllegalArgumentException(
+                    "replica " + targetId + " is not one of the voters " + voters.listPresumedIds());
+        }
+        return context.getRole() instanceof Leader leader && leader.startTransfer(targetId);
     }
 
     /** Steps down and has {@code targetId} campaign. Unlike a transfer, this does not wait for the log to commit. */
     public void resignLeadership(int targetId, String cause) {
         if (context.getRole() instanceof Leader leader) {
-            leader.resignTo(voters.getSlot(targetId), cause);
+            leader.resignTo(targetId, cause);
         }
     }
 
@@ -268,10 +301,6 @@ public final class RaftNode implements ReplicatedLog {
         return context.getRole() instanceof Leader;
     }
 
-    public int getMajority() {
-        return context.voters.getMajority();
-    }
-
     public boolean isConnectedToAllPeers() {
         return context.messenger.isConnectedToAllPeers();
     }
@@ -279,7 +308,7 @@ public final class RaftNode implements ReplicatedLog {
     /** Returns the ID of the leader that is believed to be running, or {@link #NO_NODE}. */
     @Override
     public int getLeaderId() {
-        return voters.getId(context.getRole().getLeaderSlot());
+        return context.getRole().getLeaderId();
     }
 
     @Override
@@ -360,32 +389,32 @@ public final class RaftNode implements ReplicatedLog {
         context.becomeFollower("the checkpoint at index " + checkpoint.index() + " replaced the log");
     }
 
-    private void dispatchEnvelope(int slot, Envelope envelope) {
+    private void dispatchEnvelope(int peerId, Envelope envelope) {
         if (envelope.term() > getTerm()) {
             context.persistent.advanceTerm(envelope.term());
-            context.becomeFollower("replica " + voters.getId(slot) + " is in a later term");
+            context.becomeFollower("replica " + peerId + " is in a later term");
         }
         Message message = envelope.message();
         if (envelope.term() < getTerm()) {
-            refuseStaleRequest(slot, message);
+            refuseStaleRequest(peerId, message);
         } else if (message instanceof VoteRequest request) {
-            boolean isGranted = decideVote(slot, envelope, request);
+            boolean isGranted = decideVote(peerId, envelope, request);
             if (isGranted || !omitsRefusal(request)) {
-                context.send(slot, new VoteResponse(request.preVote(), isGranted));
+                context.send(peerId, new VoteResponse(request.preVote(), isGranted));
             }
         } else if (message instanceof ReadIndexResponse response) {
             readIndexRequests.onResponse(response);
         } else {
-            context.getRole().onMessage(slot, envelope);
+            context.getRole().onMessage(peerId, envelope);
         }
     }
 
     /** Tells the sender the current term. Round 0 confirms nothing, even if the sender leads that term by then. */
-    private void refuseStaleRequest(int slot, Message message) {
+    private void refuseStaleRequest(int peerId, Message message) {
         if (message instanceof VoteRequest request) {
-            context.send(slot, new VoteResponse(request.preVote(), false));
+            context.send(peerId, new VoteResponse(request.preVote(), false));
         } else if (message instanceof AppendRequest) {
-            context.send(slot, new AppendRejected(0, 0, 0));
+            context.send(peerId, new AppendRejected(0, 0, 0));
         }
     }
 
@@ -407,13 +436,13 @@ public final class RaftNode implements ReplicatedLog {
                 : Long.compare(request.lastTerm(), lastTerm);
     }
 
-    private boolean decideVote(int slot, Envelope envelope, VoteRequest request) {
+    private boolean decideVote(int peerId, Envelope envelope, VoteRequest request) {
         int logComparison = compareLogs(request, context.log.getLastIndex());
         if (request.preVote()) {
-            return context.getRole().onPreVoteRequest(slot, logComparison);
+            return context.getRole().onPreVoteRequest(peerId, logComparison);
         }
         context.electionTimeout.recordContact(context.getRunningTimeNs());
-        Incarnation candidate = new Incarnation(voters.getId(slot), envelope.senderIncarnation());
+        Incarnation candidate = new Incarnation(peerId, envelope.senderIncarnation());
         return logComparison >= 0 && context.persistent.tryVote(candidate);
     }
 }

@@ -12,6 +12,7 @@ final class Recovery {
     private final ReadIndexRequests readIndexRequests;
 
     private boolean resumptionReported;
+    private boolean hasCaughtUpAsLearner;
     private boolean clearingDamagedFlag;
     private long joinRequestTerm;
     private long joinRetryNs;
@@ -38,7 +39,7 @@ final class Recovery {
             }
             continueJoin();
         }
-        if (isActive()) {
+        if (isActive() || hasCaughtUpAsLearner) {
             context.log.clearDroppedBatch();
         }
         if (clearingDamagedFlag && persistent.isDurable() && !persistent.isDamaged()) {
@@ -53,6 +54,10 @@ final class Recovery {
             throw new IllegalStateException(describeSelf() + " already belongs to cluster " + currentId);
         }
         if (persistent.getTerm() == 0) {
+            if (!context.voters.containsSelf() || context.voters.getCount() % 2 == 0) {
+                throw new IllegalStateException("a new cluster needs an odd number of voters that includes "
+                        + describeSelf() + ", not " + context.voters.listPresumedIds());
+            }
             persistent.setClusterId(clusterId);
             persistent.setDamaged(false);
             context.host.onStatusChanged("bootstrapped as a voter of cluster " + clusterId);
@@ -62,12 +67,18 @@ final class Recovery {
     }
 
     void forceQuorum(List<Incarnation> members) {
-        VoterSet voters = context.voters;
-        List<Integer> memberIds =
-                members.stream().map(Incarnation::nodeId).distinct().toList();
-        if (memberIds.size() < voters.getMajority() || !voters.getIds().containsAll(memberIds)) {
+        Voters voters = context.voters;
+        List<Integer> memberIds = members.stream()
+                .map(Incarnation::nodeId)
+                .distinct()
+                .filter(voters::contains)
+                .toList();
+        if (memberIds.size() < voters.getMajority()) {
             throw new IllegalStateException(
-                    "replicas " + memberIds + " are not a majority of voters " + voters.getIds());
+                    "replicas " + memberIds + " are not a majority of voters " + voters.listPresumedIds());
+        }
+        if (!voters.containsSelf()) {
+            throw new IllegalStateException(describeSelf() + " is not a voter according to its own log");
         }
         if (!members.contains(context.self)) {
             throw new IllegalStateException(describeSelf() + " is not listed, or restarted after its status was read");
@@ -109,7 +120,7 @@ final class Recovery {
         if (persistent.getClusterId() == null && !context.messenger.hasHeardOfCluster()) {
             return "a cluster ID: bootstrap a new cluster, or start the other replicas of an existing one";
         }
-        if (context.getRole().getLeaderSlot() == VoterSet.NO_SLOT) {
+        if (context.getRole().getLeaderId() == RaftNode.NO_NODE) {
             return describeMissingQuorum();
         }
         if (!committed.isLoaded()) {
@@ -120,7 +131,7 @@ final class Recovery {
             return "";
         }
 
-        String goal = isActive() ? "the replay of its log" : "its JOIN entry";
+        String goal = isActive() || !context.voters.containsSelf() ? "the replay of its log" : "its JOIN entry";
         return goal + ": applied " + committed.getAppliedIndex() + " of " + committed.getCommitIndex()
                 + " committed entries";
     }
@@ -129,9 +140,10 @@ final class Recovery {
         if (context.isDiskStalled()) {
             return "its disk, which does not complete log writes";
         }
-        VoterSet voters = context.voters;
-        return "a leader, which needs " + voters.getMajority() + " ACTIVE voters, or all " + voters.getCount()
-                + " with at most " + (voters.getMajority() - 1) + " DAMAGED (" + describeSelf() + " is "
+        Membership voters = Membership.ofBootstrap(context.voters.listPresumedIds());
+        return "a leader, which needs " + voters.getMajority() + " ACTIVE voters, or all "
+                + voters.voterIds().size()
+                + " with at most " + voters.getToleratedCount() + " DAMAGED (" + describeSelf() + " is "
                 + context.getVoterState() + "; " + context.messenger.describePeers()
                 + ")";
     }
@@ -171,7 +183,12 @@ final class Recovery {
                     "this incarnation's JOIN at or below index " + joinIndex + " is committed and durable");
             context.resumeRecord.erase();
         }
-        if (isActive() && persistent.isDamaged()) {
+        boolean isCurrentLearner = !context.voters.containsSelf() && committed.isCurrent();
+        if (isCurrentLearner && !hasCaughtUpAsLearner) {
+            context.host.onStatusChanged("LEARNER: follows the leader without a vote");
+        }
+        hasCaughtUpAsLearner = isCurrentLearner;
+        if ((isActive() || isCurrentLearner) && persistent.isDamaged()) {
             persistent.setDamaged(false);
             clearingDamagedFlag = true;
         }
@@ -179,14 +196,28 @@ final class Recovery {
 
     private void requestJoin() {
         boolean due = joinRequestTerm != persistent.getTerm() || context.getRunningTimeNs() >= joinRetryNs;
-        if (due && context.getRole().getLeaderSlot() != VoterSet.NO_SLOT) {
+        if (due && context.getRole().getLeaderId() != RaftNode.NO_NODE) {
             if (context.hasResumed()) {
                 readIndexRequests.addRead(this::onReadIndex);
             } else {
-                context.trySendToLeader(new JoinRequest());
+                requestAdmission();
             }
             joinRequestTerm = persistent.getTerm();
             joinRetryNs = context.getRunningTimeNs() + context.settings.electionTimeoutNs();
+        }
+    }
+
+    /** A replica that knows no list may be either a voter or a learner. The leader ignores a learner's JOIN. */
+    private void requestAdmission() {
+        if (context.voters.containsSelf() || context.voters.getCount() == 0) {
+            context.trySendToLeader(new JoinRequest());
+        }
+        if (!context.voters.containsSelf() && !committed.hasLearnerReadIndex()) {
+            readIndexRequests.addRead(readIndex -> {
+                if (readIndex != RaftNode.NO_INDEX) {
+                    committed.recordLearnerReadIndex(readIndex);
+                }
+            });
         }
     }
 

@@ -47,4 +47,6 @@ public interface ReplicatedLog {
     UUID getClusterId();
 
     RaftStatus getStatus();
+
+    Membership getMembership();
 }

@@ -13,7 +13,7 @@ final class Replicator {
 
     private final RaftContext context;
     private final RaftLog log;
-    private final int slot;
+    private final int peerId;
     private final SendWindow window;
     private long sentIndex;
     private long sentRound;
@@ -25,12 +25,12 @@ final class Replicator {
     private long probeRound;
 
     /** Starts by streaming, because the followers of a new leader usually have its whole log. */
-    Replicator(RaftContext context, int slot) {
+    Replicator(RaftContext context, int peerId, long lastIndex) {
         this.context = context;
         this.log = context.log;
-        this.slot = slot;
+        this.peerId = peerId;
         window = new SendWindow(context.settings);
-        sentIndex = log.getLastIndex();
+        sentIndex = lastIndex;
     }
 
     long getSentIndex() {
@@ -98,7 +98,8 @@ final class Replicator {
         lastSendNs = context.getRunningTimeNs();
         boolean atBase = sentIndex == log.getBaseIndex();
         context.send(
-                slot, new AppendRequest(round, sentIndex, log.getTermAt(sentIndex), atBase, sentCommitIndex, entries));
+                peerId,
+                new AppendRequest(round, sentIndex, log.getTermAt(sentIndex), atBase, sentCommitIndex, entries));
     }
 
     private void recordInFlight(List<LogEntry> entries) {

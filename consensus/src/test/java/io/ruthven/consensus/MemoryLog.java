@@ -113,6 +113,14 @@ final class MemoryLog implements RaftLog {
     }
 
     @Override
+    public LogEntry findLastVotersEntry() {
+        return memory.entries.stream()
+                .filter(entry -> entry.type() == EntryType.VOTERS)
+                .reduce((first, second) -> second)
+                .orElse(null);
+    }
+
+    @Override
     public void append(LogEntry entry) {
         if (entry.index() != getLastIndex() + 1) {
             throw new AssertionError("appended index " + entry.index() + " after index " + getLastIndex());

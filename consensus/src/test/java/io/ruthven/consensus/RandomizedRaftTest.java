@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ruthven.consensus.MemoryLog.Image;
 import io.ruthven.consensus.TestCluster.Packet;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,21 +15,35 @@ import org.junit.jupiter.api.Test;
 /** Random interleavings of the bare core with old and empty disks. {@code -Draft.seeds=N} runs more of them. */
 class RandomizedRaftTest {
     private static final int STEP_COUNT = 6000;
+    private static final int LEARNER_COUNT = 3;
 
     @Test
     void invariantsHoldAndTheClusterConvergesOnceFaultsEnd() {
         long seedCount = Long.getLong("raft.seeds", 1000);
         long commitCount = LongStream.range(0, seedCount)
                 .parallel()
-                .map(RandomizedRaftTest::runSeed)
+                .map(seed -> runSeed(seed, false).commitCount)
                 .sum();
 
         assertThat(commitCount).as("entries committed during faults").isGreaterThan(50 * seedCount);
     }
 
-    private static long runSeed(long seed) {
+    @Test
+    void invariantsHoldWhileTheVotersChange() {
+        long seedCount = Long.getLong("raft.seeds", 1000);
+        long changeCount = LongStream.range(0, seedCount)
+                .parallel()
+                .map(seed -> runSeed(seed, true).countCommittedChanges())
+                .sum();
+
+        assertThat(changeCount).as("changes committed during faults").isGreaterThan(seedCount);
+    }
+
+    private static Execution runSeed(long seed, boolean changesVoters) {
         try {
-            return new Execution(seed).runSteps();
+            Execution execution = new Execution(seed, changesVoters);
+            execution.runSteps();
+            return execution;
         } catch (AssertionError | RuntimeException failure) {
             throw new AssertionError("seed " + seed + ": " + failure, failure);
         }
@@ -43,32 +56,46 @@ class RandomizedRaftTest {
         private final Map<Integer, TestVoter> replacedMachines = new HashMap<>();
         private final List<Packet> delayedPackets = new ArrayList<>();
 
-        /** The voters that got an old or empty disk and have not rejoined since. */
-        private final BitSet badDisks = new BitSet();
+        private final boolean changesVoters;
+        private final DiskBudget diskBudget;
+        private long commitCount;
 
-        Execution(long seed) {
+        Execution(long seed, boolean changesVoters) {
+            this.changesVoters = changesVoters;
             cluster = new TestCluster(seed % 3 == 0 ? 5 : 3, seed).bootstrapVoters();
             cluster.resumptionEnabled = seed % 4 != 0;
             random = cluster.random;
+            diskBudget = new DiskBudget(cluster);
+            while (changesVoters && cluster.voters.size() < cluster.voterIds.size() + LEARNER_COUNT) {
+                cluster.addLearner();
+                cluster.runUntilConverged();
+            }
             cluster.voters.forEach(voter -> backups.add(voter.log.disk.createCopy()));
         }
 
-        long runSteps() {
-            int stepsPerFault = random.nextInt(15, 150);
+        long countCommittedChanges() {
+            Membership last = cluster.findLeader().node.getMembership();
+            return (long) last.promotions().size() + last.removedIds().size();
+        }
+
+        void runSteps() {
+            int stepsPerFault = random.nextInt(15, 150) * (changesVoters ? 2 : 1);
             for (int step = 0; step < STEP_COUNT; step++) {
                 TestVoter voter = cluster.voters.get(random.nextInt(cluster.voters.size()));
+                if (diskBudget.isRetired(voter.id)) {
+                    continue;
+                }
                 if (random.nextInt(stepsPerFault) == 0) {
                     injectFault(voter);
                 } else if (voter.running) {
                     runVoter(voter);
                 }
-                for (int i = random.nextInt(4); i > 0 && !cluster.inFlight.isEmpty(); i--) {
+                for (int i = random.nextInt(changesVoters ? 6 : 4); i > 0 && !cluster.inFlight.isEmpty(); i--) {
                     deliverRandomPacket();
                 }
             }
-            long commitCount = cluster.invariants.getCommitIndex();
+            commitCount = cluster.invariants.getCommitIndex();
             endFaults();
-            return commitCount;
         }
 
         private void runVoter(TestVoter voter) {
@@ -85,9 +112,38 @@ class RandomizedRaftTest {
                     }
                 });
             }
+            if (changesVoters && voter.node.isLeader() && random.nextInt(8) == 0) {
+                changeVoters(voter);
+            }
             voter.runIteration();
-            if (voter.node.isServing() && !voter.log.disk.hardState.damaged()) {
-                badDisks.clear(voter.id);
+            diskBudget.observeReplica(voter);
+        }
+
+        /** A fault often follows at once, while the change is on few disks. */
+        private void changeVoters(TestVoter leader) {
+            TestVoter subject = cluster.voters.get(random.nextInt(cluster.voters.size()));
+            Membership membership = leader.node.getMembership();
+            VoterChanges changes = leader.node.findVoterChanges();
+            try {
+                if (membership.removedIds().contains(subject.id) && random.nextBoolean()) {
+                    diskBudget.tryRetire(subject, leader);
+                    return;
+                }
+                if (membership.hasVoter(subject.id) && !diskBudget.allowsRemoval(membership)) {
+                    return;
+                }
+                String wait = membership.hasVoter(subject.id)
+                        ? changes.tryRemoveVoter(subject.id)
+                        : changes.tryAddVoter(subject.id);
+                if (!wait.isEmpty()) {
+                    return;
+                }
+            } catch (IllegalArgumentException refusal) {
+                return;
+            }
+            diskBudget.recordChange(leader.node.getMembership());
+            if (random.nextInt(3) == 0) {
+                injectFault(random.nextBoolean() ? leader : subject);
             }
         }
 
@@ -112,11 +168,17 @@ class RandomizedRaftTest {
                 case 3 -> backups.set(voter.id, voter.log.disk.createCopy());
                 case 4 -> cluster.isolateVoter(cluster.findLeader() == null ? voter : cluster.findLeader());
                 case 5 -> {
-                    int blockedLinks = random.ints(2).reduce(-1, (left, right) -> left & right);
+                    long blockedLinks = changesVoters
+                            ? random.longs(2).reduce(-1, (left, right) -> left & right)
+                            : random.ints(2).reduce(-1, (left, right) -> left & right);
+                    int stride = changesVoters ? 8 : 5;
                     cluster.dropFilter =
-                            packet -> (blockedLinks & (1 << (packet.senderId() * 5 + packet.recipientId()))) != 0;
+                            packet -> (blockedLinks & (1L << (packet.senderId() * stride + packet.recipientId()))) != 0;
                 }
-                case 6 -> cluster.getRunningVoters().forEach(peer -> peer.node.transferLeadership(voter.id));
+                case 6 ->
+                    cluster.getRunningVoters().stream()
+                            .filter(peer -> peer.node.getMembership().hasVoter(voter.id))
+                            .forEach(peer -> peer.node.transferLeadership(voter.id));
                 case 7 -> voter.takeCheckpoint();
                 case 8, 9 -> cluster.healNetwork();
                 case 10 -> cluster.replaceMachine(voter, voter.log.disk);
@@ -127,31 +189,26 @@ class RandomizedRaftTest {
         }
 
         private void replaceDisk(TestVoter voter, Image disk) {
-            if (tryMarkBadDisk(voter.id)) {
+            if (diskBudget.tryMarkBadDisk(voter.id)) {
                 cluster.restartVoter(voter, disk);
             }
         }
 
         private void replaceMachine(TestVoter voter) {
             replacedMachines.put(voter.id, voter);
-            cluster.replaceMachine(voter, tryMarkBadDisk(voter.id) ? new Image() : voter.log.disk);
+            cluster.replaceMachine(voter, diskBudget.tryMarkBadDisk(voter.id) ? new Image() : voter.log.disk);
         }
 
         private void returnToReplacedMachine(int id) {
-            if (replacedMachines.containsKey(id) && tryMarkBadDisk(id)) {
+            if (replacedMachines.containsKey(id) && diskBudget.tryMarkBadDisk(id)) {
                 cluster.returnToMachine(replacedMachines.remove(id));
             }
         }
 
-        private boolean tryMarkBadDisk(int id) {
-            if (badDisks.cardinality() < cluster.voters.size() / 2) {
-                badDisks.set(id);
-            }
-            return badDisks.get(id);
-        }
-
         private void restartStoppedVoters() {
-            List.copyOf(cluster.voters).stream().filter(voter -> !voter.running).forEach(cluster::restartVoter);
+            List.copyOf(cluster.voters).stream()
+                    .filter(voter -> !voter.running && !diskBudget.isRetired(voter.id))
+                    .forEach(cluster::restartVoter);
         }
 
         private void endFaults() {

@@ -29,7 +29,9 @@ final class TestCluster {
         }
     }
 
-    final List<Integer> voterIds;
+    /** The voters that the next process finds in its configuration. */
+    List<Integer> voterIds;
+
     final SplittableRandom random;
     final List<TestVoter> voters = new ArrayList<>();
     final List<Packet> inFlight = new ArrayList<>();
@@ -59,6 +61,14 @@ final class TestCluster {
         runUntilConverged();
         runUntil(inFlight::isEmpty);
         return this;
+    }
+
+    /** Starts a replica with an empty disk that the leader feeds without counting it. */
+    TestVoter addLearner() {
+        TestVoter learner = new TestVoter(this, voters.size(), new MemoryLog.Image(), createResumeMemory());
+        voters.add(learner);
+        connectVoter(learner);
+        return learner;
     }
 
     void sendPacket(Packet packet) {

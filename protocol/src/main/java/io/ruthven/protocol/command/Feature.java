@@ -28,6 +28,10 @@ public enum Feature {
         this.minVersion = minVersion;
     }
 
+    public int getMinVersion() {
+        return minVersion;
+    }
+
     public boolean isActiveIn(int stateMachineVersion) {
         return stateMachineVersion >= minVersion;
     }

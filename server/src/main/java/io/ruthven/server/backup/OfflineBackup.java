@@ -105,8 +105,7 @@ public final class OfflineBackup {
         }
         progressListener.accept("replaying the log up to index " + log.getLastIndex());
         OfflineBackup backup = new OfflineBackup(platform, log, target, deletion);
-        backup.loop.execute(
-                () -> backup.loadState(Math.min(2, hardState.voterIds().size()), source.unitChangeResults));
+        backup.loop.execute(() -> backup.loadState(hardState.voterIds().size() == 1 ? 1 : 2, source.unitChangeResults));
         return backup.result;
     }
 

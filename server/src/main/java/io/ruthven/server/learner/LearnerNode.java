@@ -4,6 +4,7 @@ import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.HardState;
 import io.ruthven.consensus.LogEntry;
+import io.ruthven.consensus.Membership;
 import io.ruthven.consensus.RaftHost;
 import io.ruthven.consensus.RaftLog;
 import io.ruthven.consensus.RaftNode;
@@ -261,6 +262,11 @@ public final class LearnerNode implements ReplicatedLog {
                 getCommitIndex(),
                 getAppliedIndex(),
                 describeWait());
+    }
+
+    @Override
+    public Membership getMembership() {
+        return hardState.findMembership(log);
     }
 
     private String describeWait() {

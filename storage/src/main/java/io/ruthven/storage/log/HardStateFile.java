@@ -3,6 +3,7 @@ package io.ruthven.storage.log;
 import static io.ruthven.storage.sealed.Blocks.BLOCK_BYTES;
 
 import io.ruthven.consensus.HardState;
+import io.ruthven.consensus.Membership;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.Bytes;
@@ -109,6 +110,10 @@ final class HardStateFile {
         newHardState.encode(writer);
         writer.writeLong(compactedIndex).writeLong(usedSegment.sequence()).writeLong(usedSegment.size());
         writer.writeInt(usedSegment.blockCount()).writeBoolean(hasDroppedBatch);
+        Membership membership = newHardState.membership();
+        if (membership != null) {
+            membership.encode(writer);
+        }
         long firstBlock = nextGeneration % 2 * COPY_COUNT;
         for (int i = 0; i < COPY_COUNT; i++) {
             System.arraycopy(writer.getArray(), 0, buffer, i * BLOCK_BYTES, writer.getLength());
@@ -156,6 +161,9 @@ final class HardStateFile {
                                 reader.readLong(), reader.readLong(), reader.hasRemaining() ? reader.readInt() : 0)
                         : UsedSegment.NONE;
                 hasDroppedBatch = reader.hasRemaining() && reader.readBoolean();
+                if (reader.hasRemaining()) {
+                    hardState = hardState.withMembership(Membership.decode(reader));
+                }
             }
         }
     }

@@ -1,6 +1,5 @@
 package io.ruthven.storage.log;
 
-import io.ruthven.consensus.EntryType;
 import io.ruthven.consensus.LogEntry;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.log.BlockBuffer.StoredBatch;
@@ -8,9 +7,7 @@ import io.ruthven.storage.sealed.SealedFileNames;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +18,7 @@ final class LogRecovery {
     private final List<Segment> segments = new ArrayList<>();
     private final List<@Nullable BlockHeader> firstHeaders = new ArrayList<>();
     private final BlockBuffer buffer = new BlockBuffer();
-    private final NavigableSet<Long> joinIndexes = new TreeSet<>();
+    private final MembershipEntries membershipEntries = new MembershipEntries();
     private final TermIndex termIndex;
     private final ExtentIndex extentIndex;
 
@@ -83,6 +80,7 @@ final class LogRecovery {
         corruption = "the log segment before " + segments.get(liveStart).getName() + " is missing";
         liveEnd = liveStart;
         termIndex.reset(0, 0);
+        membershipEntries.truncateAfter(0);
         extentIndex.removeAllSegments(removed -> {});
     }
 
@@ -91,9 +89,8 @@ final class LogRecovery {
         return liveEnd > liveStart ? segments.get(liveEnd - 1) : null;
     }
 
-    /** Includes the JOINs that a later batch has replaced. */
-    NavigableSet<Long> getJoinIndexes() {
-        return joinIndexes;
+    MembershipEntries getMembershipEntries() {
+        return membershipEntries;
     }
 
     int getTailBlockCount() {
@@ -169,15 +166,15 @@ final class LogRecovery {
             // After a crash during compaction, the first segment may start with entries that a later batch truncates.
             if ((liveEnd == liveStart && blockCount == 0) || batch.previousIndex() < extentIndex.getBaseIndex()) {
                 termIndex.reset(batch.previousIndex(), batch.previousTerm());
+                membershipEntries.truncateAfter(0);
             } else if (!continuesLog(batch)) {
                 break;
             }
             termIndex.truncateAfter(batch.previousIndex());
+            membershipEntries.truncateAfter(batch.previousIndex());
             for (LogEntry entry : batch.entries()) {
                 termIndex.appendTerm(entry.term());
-                if (entry.type() == EntryType.JOIN) {
-                    joinIndexes.add(entry.index());
-                }
+                membershipEntries.addEntry(entry);
             }
             blockCount = stored.endBlock();
             extentIndex.addBatch(segment, batch, blockCount);

@@ -1,9 +1,11 @@
 package io.ruthven.storage.log;
 
 import io.ruthven.consensus.CheckpointMetadata;
+import io.ruthven.consensus.EntryType;
 import io.ruthven.consensus.HardState;
 import io.ruthven.consensus.LogEntry;
 import io.ruthven.consensus.RaftLog;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.DataFile;
@@ -11,8 +13,6 @@ import io.ruthven.storage.file.IoPacer;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,7 @@ public final class SegmentedLog implements RaftLog {
     private final HardStateFile hardStateFile;
     private final LogWriter writer;
     private final ColdReader coldReader;
-    private final NavigableSet<Long> recoveredJoinIndexes;
+    private final MembershipEntries membershipEntries;
     private TailCache tailCache;
     private volatile @Nullable HardState hardState;
     private int formatVersion;
@@ -58,7 +58,7 @@ public final class SegmentedLog implements RaftLog {
         hardStateFile = new HardStateFile(directory);
         LogRecovery recovery = new LogRecovery(directory, hardStateFile.getUsedSegment(), termIndex, extentIndex);
         verifyBase(recovery, checkpoints);
-        recoveredJoinIndexes = recovery.getJoinIndexes();
+        membershipEntries = recovery.getMembershipEntries();
         hardState = hardStateFile.getHardState();
         formatVersion = hardStateFile.getFormatVersion();
         if (hardState != null && recovery.getCorruption() != null) {
@@ -163,7 +163,12 @@ public final class SegmentedLog implements RaftLog {
 
     @Override
     public long findJoinCandidate(long firstIndex) {
-        return Objects.requireNonNullElse(recoveredJoinIndexes.ceiling(firstIndex), Long.MAX_VALUE);
+        return membershipEntries.findNextIndex(firstIndex);
+    }
+
+    @Override
+    public @Nullable LogEntry findLastVotersEntry() {
+        return membershipEntries.findLastVotersEntry();
     }
 
     @Override
@@ -210,7 +215,12 @@ public final class SegmentedLog implements RaftLog {
     @Override
     public void append(LogEntry entry) {
         checkIndex(entry.index(), getLastIndex() + 1, getLastIndex() + 1);
+        if (entry.type() == EntryType.VOTERS) {
+            // An earlier release must refuse the directory by name, even if this replica has not applied the upgrade.
+            raiseFormatVersion(Feature.VOTER_CHANGES.getMinVersion());
+        }
         submitOperation(new LogWriter.Append(entry));
+        membershipEntries.addEntry(entry);
         termIndex.appendTerm(entry.term());
         tailCache.appendEntry(entry);
         tailCache.evictEntries(settings, getDurableIndex());
@@ -221,6 +231,7 @@ public final class SegmentedLog implements RaftLog {
         if (index < getLastIndex()) {
             submitDiscard(index, new LogWriter.Truncate(index, getTermAt(index)));
             termIndex.truncateAfter(index);
+            membershipEntries.truncateAfter(index);
             tailCache.truncateAfter(index);
         }
     }
@@ -237,6 +248,11 @@ public final class SegmentedLog implements RaftLog {
     }
 
     private void removeSegments(long index, int trailingCount) {
+        HardState state = hardState;
+        if (state != null && state.membership() != null && !isHardStateDurable()) {
+            // The segments may hold the only durable copy of the voter list. The next compaction removes them.
+            return;
+        }
         long limit = Math.min(index, getDurableIndex());
         extentIndex.removeSegmentsThrough(limit, trailingCount, segments -> {
             // The allocator runs its tasks in order, so the index is durable before the first segment is removed.
@@ -259,6 +275,7 @@ public final class SegmentedLog implements RaftLog {
         submitDiscard(index, new LogWriter.Reset(index, term));
         baseIndex = index;
         termIndex.reset(index, term);
+        membershipEntries.truncateAfter(0);
         tailCache = new TailCache(index);
     }
 

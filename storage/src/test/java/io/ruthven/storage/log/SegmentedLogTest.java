@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.consensus.EntryType;
+import io.ruthven.consensus.HardState;
 import io.ruthven.consensus.LogEntry;
+import io.ruthven.consensus.Membership;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.IoPacer;
 import io.ruthven.storage.sealed.Blocks;
@@ -61,6 +63,27 @@ class SegmentedLogTest {
         assertThat(List.of(1L, 21L, 22L, 42L, 43L))
                 .map(fixture.log::findJoinCandidate)
                 .containsExactly(21L, 21L, 42L, 42L, Long.MAX_VALUE);
+    }
+
+    @Test
+    void recoversVoterListsOfLogAndHardState() {
+        LogFixture fixture = createWithEntries(1, 20);
+        HardState hardState = fixture.log.getHardState();
+        Membership committed =
+                new Membership(hardState.clusterId(), 5, List.of(1, 2, 4), List.of(3), List.of(), -1, "a");
+        fixture.log.saveHardState(hardState.withMembership(committed));
+        for (long index : List.of(21L, 42L)) {
+            fixture.log.append(new LogEntry(index, 1, EntryType.VOTERS, new byte[20]));
+            fixture.appendDurably(20);
+        }
+        fixture.log.truncateAfter(41);
+        fixture.appendDurably(1);
+
+        fixture.reopenLog();
+
+        assertThat(fixture.log.findLastVotersEntry().index()).isEqualTo(21);
+        assertThat(fixture.log.getHardState().membership()).isEqualTo(committed);
+        assertThat(fixture.log.getFormatVersion()).isEqualTo(4);
     }
 
     @Test

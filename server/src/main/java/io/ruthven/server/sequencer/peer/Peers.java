@@ -39,7 +39,7 @@ public final class Peers {
         Clock clock = environment.platform().getClock();
         List<Integer> peerIds =
                 environment.voterIds().stream().filter(id -> id != ownId).toList();
-        clusterClock = new ClusterClock(clock, peerIds, raft.getMajority());
+        clusterClock = new ClusterClock(clock, peerIds, environment.voterIds().size() / 2 + 1);
         this.raft = raft;
         voterIds = environment.voterIds();
         slownessDetector = new SlownessDetector(
