@@ -2,10 +2,11 @@ package io.ruthven.export;
 
 import io.ruthven.protocol.ByteWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes one Parquet column of one row group at a time, as uncompressed version 1 pages. Field IDs and codes are those
- * of parquet.thrift.
+ * Encodes one Parquet column of one row group at a time, as version 1 pages. With a codec, it compresses them and keeps
+ * statistics. Field IDs and codes are those of parquet.thrift.
  */
 abstract class ColumnEncoder {
     static final int PLAIN = 0;
@@ -19,16 +20,22 @@ abstract class ColumnEncoder {
 
     final ParquetColumn column;
     private final int encoding;
+    private final @Nullable PageCodec codec;
 
     private final ByteWriter contents = new ByteWriter();
     private final ByteWriter dictionaryPage = new ByteWriter();
     private final ByteWriter dataPages = new ByteWriter();
     private final ByteWriter levels = new ByteWriter();
+    private final ByteWriter compressedContents = new ByteWriter();
+    private @Nullable ColumnStatistics statistics;
+    private long uncompressedLength;
+    private int nullCount;
     private boolean isRunPresent = true;
     private int runLength;
 
-    ColumnEncoder(ParquetColumn column, int encoding) {
+    ColumnEncoder(ParquetColumn column, int encoding, @Nullable PageCodec codec) {
         this.column = column;
+        this.codec = codec;
         this.encoding = encoding;
     }
 
@@ -38,6 +45,20 @@ abstract class ColumnEncoder {
     final void startRowGroup() {
         dictionaryPage.clear();
         dataPages.clear();
+        uncompressedLength = 0;
+        nullCount = 0;
+        statistics = codec == null ? null : new ColumnStatistics(column);
+    }
+
+    /** {@code values} are in the plain encoding. */
+    final void includeInStatistics(ByteWriter values) {
+        if (statistics != null) {
+            statistics.includeValues(values);
+        }
+    }
+
+    final long getUncompressedLength() {
+        return uncompressedLength;
     }
 
     final void addDefinitionLevel(boolean isPresent) {
@@ -63,14 +84,12 @@ abstract class ColumnEncoder {
                 .putInt(2, encoding)
                 .putInt(3, RLE)
                 .putInt(4, RLE);
-        createPageHeader(DATA_PAGE, contents).putStruct(5, header).encode(dataPages);
-        dataPages.writeRaw(contents.getArray(), 0, contents.getLength());
+        writePage(DATA_PAGE, header, contents, dataPages);
     }
 
     final void writeDictionaryPage(int entryCount, ByteWriter entries) {
         ThriftStruct header = new ThriftStruct().putInt(1, entryCount).putInt(2, PLAIN);
-        createPageHeader(DICTIONARY_PAGE, entries).putStruct(7, header).encode(dictionaryPage);
-        dictionaryPage.writeRaw(entries.getArray(), 0, entries.getLength());
+        writePage(DICTIONARY_PAGE, header, entries, dictionaryPage);
     }
 
     /** Returns the column chunk's bytes in file order. */
@@ -85,13 +104,16 @@ abstract class ColumnEncoder {
                 .putInt(1, column.type().physicalCode)
                 .putInts(2, hasDictionary ? List.of(encoding, RLE, PLAIN) : List.of(encoding, RLE))
                 .putStrings(3, List.of(column.name()))
-                .putInt(4, UNCOMPRESSED)
+                .putInt(4, codec == null ? UNCOMPRESSED : codec.getCode())
                 .putLong(5, rowCount)
-                .putLong(6, length)
+                .putLong(6, uncompressedLength)
                 .putLong(7, length)
                 .putLong(9, fileOffset + dictionaryPage.getLength());
         if (hasDictionary) {
             metadata.putLong(11, fileOffset);
+        }
+        if (statistics != null) {
+            metadata.putStruct(12, statistics.describeValues(nullCount));
         }
         return new ThriftStruct().putLong(2, 0).putStruct(3, metadata);
     }
@@ -99,14 +121,26 @@ abstract class ColumnEncoder {
     private void endRun() {
         if (runLength > 0) {
             levels.writeVarLong((long) runLength << 1).writeBoolean(isRunPresent);
+            nullCount += isRunPresent ? 0 : runLength;
             runLength = 0;
         }
     }
 
-    private static ThriftStruct createPageHeader(int pageType, ByteWriter contents) {
-        return new ThriftStruct()
+    private void writePage(int pageType, ThriftStruct typeHeader, ByteWriter page, ByteWriter output) {
+        ByteWriter stored = page;
+        if (codec != null) {
+            compressedContents.clear();
+            codec.compressPage(page, compressedContents);
+            stored = compressedContents;
+        }
+        int headerOffset = output.getLength();
+        new ThriftStruct()
                 .putInt(1, pageType)
-                .putInt(2, contents.getLength())
-                .putInt(3, contents.getLength());
+                .putInt(2, page.getLength())
+                .putInt(3, stored.getLength())
+                .putStruct(pageType == DATA_PAGE ? 5 : 7, typeHeader)
+                .encode(output);
+        uncompressedLength += output.getLength() - headerOffset + page.getLength();
+        output.writeRaw(stored.getArray(), 0, stored.getLength());
     }
 }

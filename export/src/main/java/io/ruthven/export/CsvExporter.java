@@ -1,79 +1,161 @@
 package io.ruthven.export;
 
 import io.ruthven.csv.CsvOutput;
+import io.ruthven.export.ExportColumn.Amount;
+import io.ruthven.export.ExportColumn.InstrumentDecimal;
+import io.ruthven.export.ExportColumn.Owned;
+import io.ruthven.export.ExportColumn.Owner;
+import io.ruthven.export.ExportColumn.RowDecimal;
+import io.ruthven.export.ExportColumn.Text;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.cut.Cut;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the rows of a cut as RFC 4180 CSV in UTF-8 with LF line ends.  */
+/**
+ * Writes the rows of a cut, or of its slices, as RFC 4180 CSV in UTF-8 with LF line ends. An instance formats the
+ * instruments once, and is thread-safe.
+ */
 public final class CsvExporter {
-    private static final String HEADER =
-            "account_id,instrument_id,symbol,currency,quantity,cash,mark,profit,account_name,desk,multiplier\n";
+    private final Valuation instruments;
+    private final UnaryOperator<String> textFormatter;
 
-    private final Cut cut;
-    private final OutputStream output;
-    private final Valuation valuation;
-    private final FormattedFields accountIds;
-    private final FormattedFields instrumentFields;
-    private final FormattedFields accountFields;
-    private final FormattedFields multipliers;
+    /** Only the runs of instrument columns are formatted. */
+    private final List<ColumnRun> runs = new ArrayList<>();
 
-    private CsvExporter(Cut cut, OutputStream output) {
-        this.cut = cut;
-        this.output = output;
-        valuation = new Valuation(cut);
-        accountIds = new FormattedFields(valuation.getAccounts(), account -> Integer.toString(account.id()));
-        instrumentFields = new FormattedFields(
-                valuation.getInstruments(),
-                instrument -> "," + instrument.id() + "," + formatText(instrument.symbol()) + ","
-                        + formatText(instrument.currency()));
-        accountFields = new FormattedFields(
-                valuation.getAccounts(),
-                account -> "," + formatText(account.name()) + "," + formatText(account.desk()));
-        multipliers = new FormattedFields(
-                valuation.getInstruments(),
-                instrument -> "," + instrument.multiplier().toPlainString());
+    private CsvExporter(List<ExportColumn> columns, Valuation instruments, UnaryOperator<String> textFormatter) {
+        this.instruments = instruments;
+        this.textFormatter = textFormatter;
+        for (int start = 0, end = 0; start < columns.size(); start = end) {
+            if (columns.get(end++) instanceof RowDecimal decimal) {
+                runs.add(new ColumnRun(List.of(decimal), decimal.amount()));
+                continue;
+            }
+            Owner owner = ((Owned) columns.get(start)).owner();
+            while (end < columns.size() && columns.get(end) instanceof Owned next && next.owner() == owner) {
+                end++;
+            }
+            ColumnRun run = new ColumnRun(columns.subList(start, end), null);
+            runs.add(run.hasAccountFields ? run : run.formatFields(instruments));
+        }
     }
 
+    /** Writes a header and {@link ExportColumn#EXPORTED}, with text that a spreadsheet does not evaluate. */
     public static void exportCut(Cut cut, OutputStream output) throws IOException {
-        CsvExporter exporter = new CsvExporter(cut, output);
-        output.write(HEADER.getBytes(StandardCharsets.UTF_8));
-        OrderedPipeline.processBlocks(cut.getChunkCount(), () -> exporter.new ChunkEncoder());
+        Valuation valuation = new Valuation(cut);
+        String header =
+                ExportColumn.EXPORTED.stream().map(ExportColumn::name).collect(Collectors.joining(",", "", "\n"));
+        output.write(header.getBytes(StandardCharsets.UTF_8));
+        new CsvExporter(ExportColumn.EXPORTED, valuation, CsvExporter::formatSpreadsheetText)
+                .writeRows(cut, valuation, OrderedPipeline.getDefaultEncoderCount(), output);
     }
 
-    private static String formatText(String text) {
+    /**
+     * Returns a writer of {@link ExportColumn#PUBLISHED} for a database, for the cut of which {@code part} holds any slices.
+     * Text is unchanged and always quoted, so that only a null is an empty field.
+     */
+    public static CsvExporter forSlices(Cut part) {
+        return new CsvExporter(ExportColumn.PUBLISHED, new Valuation(part), CsvExporter::quoteText);
+    }
+
+    /** Writes the rows of {@code slice}, without a header. */
+    public void writeSlice(Cut slice, int encoderCount, OutputStream output) throws IOException {
+        writeRows(slice, instruments.withAccountsOf(slice), encoderCount, output);
+    }
+
+    private void writeRows(Cut cut, Valuation valuation, int encoderCount, OutputStream output) throws IOException {
+        ColumnRun[] formattedRuns = runs.stream()
+                .map(run -> run.hasAccountFields ? run.formatFields(valuation) : run)
+                .toArray(ColumnRun[]::new);
+        OrderedPipeline.processBlocks(
+                cut.getChunkCount(), encoderCount, () -> new ChunkEncoder(cut, valuation, formattedRuns, output));
+    }
+
+    private static String formatSpreadsheetText(String text) {
         String escaped = CsvOutput.escapeFormula(text);
         boolean needsQuotes =
                 escaped.contains(",") || escaped.contains("\"") || escaped.contains("\n") || escaped.contains("\r");
-        return needsQuotes ? '"' + escaped.replace("\"", "\"\"") + '"' : escaped;
+        return needsQuotes ? quoteText(escaped) : escaped;
     }
 
-    /** Adjacent fields, formatted once per account or instrument rather than once per row. */
-    private static final class FormattedFields {
+    private static String quoteText(String text) {
+        return '"' + text.replace("\"", "\"\"") + '"';
+    }
+
+    /** One amount, or adjacent fields that are formatted once per account or instrument. Each field ends in a comma. */
+    private final class ColumnRun {
+        private final List<ExportColumn> columns;
+        private final @Nullable Amount amount;
+        private final boolean hasAccountFields;
         private final ByteWriter bytes = new ByteWriter();
-        private final int[] offsets;
+        private int[] offsets = {};
 
-        <T> FormattedFields(List<T> owners, Function<T, String> formatter) {
-            offsets = new int[owners.size() + 1];
-            for (int index = 0; index < owners.size(); index++) {
-                byte[] fields = formatter.apply(owners.get(index)).getBytes(StandardCharsets.UTF_8);
-                offsets[index + 1] = bytes.writeRaw(fields, 0, fields.length).getLength();
-            }
+        ColumnRun(List<ExportColumn> columns, @Nullable Amount amount) {
+            this.columns = columns;
+            this.amount = amount;
+            hasAccountFields = columns.get(0) instanceof Owned owned && owned.owner() == Owner.ACCOUNT;
         }
 
-        void writeFields(int index, ByteWriter output) {
-            output.writeRaw(bytes.getArray(), offsets[index], offsets[index + 1] - offsets[index]);
+        /** Returns a copy with the fields of every owner in {@code valuation}. */
+        ColumnRun formatFields(Valuation valuation) {
+            ColumnRun run = new ColumnRun(columns, null);
+            int ownerCount = valuation.countOwners(hasAccountFields ? Owner.ACCOUNT : Owner.INSTRUMENT);
+            run.offsets = new int[ownerCount + 1];
+            MutableDecimal value = new MutableDecimal();
+            for (int index = 0; index < ownerCount; index++) {
+                for (ExportColumn column : columns) {
+                    if (column instanceof ExportColumn.Id id) {
+                        MutableDecimal.writeText(run.bytes, valuation.getOwnerId(id.owner(), index), 0);
+                    } else if (column instanceof Text text) {
+                        byte[] field = textFormatter
+                                .apply(text.reader().readText(valuation, index))
+                                .getBytes(StandardCharsets.UTF_8);
+                        run.bytes.writeRaw(field, 0, field.length);
+                    } else if (valuation
+                            .getTerms(((InstrumentDecimal) column).term())
+                            .loadValue(index, value)) {
+                        value.writeText(run.bytes);
+                    }
+                    run.bytes.writeByte(',');
+                }
+                run.offsets[index + 1] = run.bytes.getLength();
+            }
+            return run;
+        }
+
+        void writeFields(ValuedRow row, ByteWriter output) {
+            if (amount == null) {
+                int index = hasAccountFields ? row.getAccountIndex() : row.getInstrumentIndex();
+                output.writeRaw(bytes.getArray(), offsets[index], offsets[index + 1] - offsets[index]);
+                return;
+            }
+            MutableDecimal value = row.findAmount(amount);
+            if (value != null) {
+                value.writeText(output);
+            }
+            output.writeByte(',');
         }
     }
 
-    private final class ChunkEncoder implements OrderedPipeline.BlockEncoder {
-        private final ValuedRow valued = new ValuedRow(valuation);
+    private static final class ChunkEncoder implements OrderedPipeline.BlockEncoder {
+        private final Cut cut;
+        private final ValuedRow valued;
+        private final ColumnRun[] runs;
+        private final OutputStream output;
         private final ByteWriter text = new ByteWriter();
+
+        ChunkEncoder(Cut cut, Valuation valuation, ColumnRun[] runs, OutputStream output) {
+            this.cut = cut;
+            this.runs = runs;
+            this.output = output;
+            valued = new ValuedRow(valuation);
+        }
 
         @Override
         public void encodeBlock(int chunkIndex) {
@@ -87,22 +169,10 @@ public final class CsvExporter {
         }
 
         private void encodeRow() {
-            accountIds.writeFields(valued.getAccountIndex(), text);
-            instrumentFields.writeFields(valued.getInstrumentIndex(), text);
-            encodeField(valued.getQuantity());
-            encodeField(valued.getCash());
-            encodeField(valued.findMark());
-            encodeField(valued.findProfit());
-            accountFields.writeFields(valued.getAccountIndex(), text);
-            multipliers.writeFields(valued.getInstrumentIndex(), text);
-            text.writeByte('\n');
-        }
-
-        private void encodeField(@Nullable MutableDecimal value) {
-            text.writeByte(',');
-            if (value != null) {
-                value.writeText(text);
+            for (ColumnRun run : runs) {
+                run.writeFields(valued, text);
             }
+            text.getArray()[text.getLength() - 1] = '\n';
         }
     }
 }

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 final class DecimalEncoder extends ColumnEncoder {
     private final ByteWriter values = new ByteWriter();
 
-    DecimalEncoder(ParquetColumn column) {
-        super(column, PLAIN);
+    DecimalEncoder(ParquetColumn column, @Nullable PageCodec codec) {
+        super(column, PLAIN, codec);
     }
 
     void addDecimal(@Nullable MutableDecimal value) {
@@ -20,6 +20,7 @@ final class DecimalEncoder extends ColumnEncoder {
 
     @Override
     void drainValues(ByteWriter output) {
+        includeInStatistics(values);
         output.writeRaw(values.getArray(), 0, values.getLength());
         values.clear();
     }

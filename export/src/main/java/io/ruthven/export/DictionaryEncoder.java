@@ -3,15 +3,13 @@ package io.ruthven.export;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.cut.RowCodec;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
-import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes a field of the rows' accounts or instruments. A row group's dictionary holds only the values that it uses. */
 final class DictionaryEncoder extends ColumnEncoder {
@@ -37,20 +35,6 @@ final class DictionaryEncoder extends ColumnEncoder {
             }
             return new Values(column, values.toArray(byte[][]::new), codes);
         }
-
-        static <T> Values ofIds(String name, List<T> owners, ToIntFunction<T> field) {
-            return of(
-                    ParquetColumn.ofRequired(name, ParquetColumn.Type.INT32),
-                    owners.size(),
-                    (writer, owner) -> writer.writeInt(field.applyAsInt(owners.get(owner))));
-        }
-
-        static <T> Values ofTexts(String name, List<T> owners, Function<T, String> field) {
-            return of(ParquetColumn.ofRequired(name, ParquetColumn.Type.STRING), owners.size(), (writer, owner) -> {
-                byte[] text = field.apply(owners.get(owner)).getBytes(StandardCharsets.UTF_8);
-                writer.writeInt(text.length).writeRaw(text, 0, text.length);
-            });
-        }
     }
 
     private final Values values;
@@ -63,8 +47,8 @@ final class DictionaryEncoder extends ColumnEncoder {
     private final int[] codesByEntry;
     private int entryCount;
 
-    DictionaryEncoder(Values values) {
-        super(values.column(), RLE_DICTIONARY);
+    DictionaryEncoder(Values values, @Nullable PageCodec codec) {
+        super(values.column(), RLE_DICTIONARY, codec);
         this.values = values;
         entriesByCode = new int[values.encodedValues().length];
         codesByEntry = new int[entriesByCode.length];
@@ -89,6 +73,7 @@ final class DictionaryEncoder extends ColumnEncoder {
 
     @Override
     void finishRowGroup() {
+        includeInStatistics(entries);
         if (entryCount == 0) {
             // Only marks can all be null. fastparquet cannot read an empty page, so this one gets an unused zero.
             column.writeDecimal(new MutableDecimal(), entries);

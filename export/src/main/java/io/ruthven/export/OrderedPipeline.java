@@ -20,8 +20,16 @@ public final class OrderedPipeline {
 
     private OrderedPipeline() {}
 
+    /** Returns the number of encoders that uses every processor. */
+    public static int getDefaultEncoderCount() {
+        return Math.min(MAX_ENCODER_COUNT, Runtime.getRuntime().availableProcessors() + 1);
+    }
+
     public static void processBlocks(int blockCount, Supplier<BlockEncoder> encoderFactory) throws IOException {
-        int encoderCount = Math.min(MAX_ENCODER_COUNT, Runtime.getRuntime().availableProcessors() + 1);
+        processBlocks(blockCount, getDefaultEncoderCount(), encoderFactory);
+    }
+
+    static void processBlocks(int blockCount, int encoderCount, Supplier<BlockEncoder> encoderFactory) throws IOException {
         Queue<ForkJoinTask<BlockEncoder>> tasks = new ArrayDeque<>();
         int nextBlockIndex = 0;
         while (nextBlockIndex < Math.min(encoderCount, blockCount)) {

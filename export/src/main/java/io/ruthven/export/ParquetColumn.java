@@ -54,6 +54,19 @@ record ParquetColumn(String name, Type type, int precision, int scale, boolean i
                 isOptional);
     }
 
+    boolean canHold(MutableDecimal value) {
+        return type == Type.STRING || (value.getScale() <= scale && value.countIntegerDigits() <= precision - scale);
+    }
+
+    /** Returns the number of bytes of a value in the plain encoding, or 0 if it varies. */
+    int getValueLength() {
+        return switch (type) {
+            case INT32 -> Integer.BYTES;
+            case STRING -> 0;
+            case DECIMAL -> Long.BYTES + (precision <= MAX_SHORT_PRECISION ? Integer.BYTES : Long.BYTES);
+        };
+    }
+
     /** Appends {@code value} in the plain encoding of this column's type. */
     void writeDecimal(MutableDecimal value, ByteWriter output) {
         int exponent = scale - value.getScale();
@@ -74,7 +87,7 @@ record ParquetColumn(String name, Type type, int precision, int scale, boolean i
     ThriftStruct toSchemaElement() {
         ThriftStruct element = new ThriftStruct().putInt(1, type.physicalCode);
         if (type == Type.DECIMAL) {
-            element.putInt(2, Long.BYTES + (precision <= MAX_SHORT_PRECISION ? Integer.BYTES : Long.BYTES));
+            element.putInt(2, getValueLength());
         }
         element.putInt(3, isOptional ? 1 : 0).putString(4, name);
         if (type.convertedCode != NOT_CONVERTED) {

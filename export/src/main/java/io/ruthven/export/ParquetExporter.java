@@ -1,185 +1,180 @@
 package io.ruthven.export;
 
 import io.ruthven.export.DictionaryEncoder.Values;
-import io.ruthven.protocol.command.Account;
-import io.ruthven.protocol.command.Instrument;
+import io.ruthven.export.ExportColumn.Amount;
+import io.ruthven.export.ExportColumn.InstrumentDecimal;
+import io.ruthven.export.ExportColumn.Owned;
+import io.ruthven.export.ExportColumn.Owner;
+import io.ruthven.export.ExportColumn.RowDecimal;
+import io.ruthven.export.ExportColumn.Text;
 import io.ruthven.protocol.cut.Cut;
-import io.ruthven.protocol.number.Decimals;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Writes the rows of a cut as Parquet, with the columns of the CSV export. A query over several files converts them to
- * the first one's types, so the types are fixed, and that of quantities follows from the reference data. A first pass finds the rare values that need a wider one.
- */
+/** Writes the rows of a cut, or of its slices, as Parquet. An instance encodes the instruments once, and is thread-safe. */
 public final class ParquetExporter {
     /** Each row group repeats the dictionaries, but is also the unit of parallelism. */
     private static final int CHUNKS_PER_ROW_GROUP = 4;
 
-    // Each has the 19 integer digits of a 64-bit number, and stays below 38 digits so that Arrow can add two columns.
-    private static final ParquetColumn QUANTITY = ParquetColumn.ofDecimal("quantity", 28, 9, false);
-    private static final ParquetColumn MULTIPLIER = ParquetColumn.ofDecimal("multiplier", 28, 9, false);
-    private static final ParquetColumn CASH = ParquetColumn.ofDecimal("cash", 37, 18, false);
-    private static final ParquetColumn MARK = ParquetColumn.ofDecimal("mark", 37, 18, true);
-    private static final ParquetColumn PROFIT = ParquetColumn.ofDecimal("profit", 37, 18, true);
+    private final List<ExportColumn> columns;
+    private final Valuation instruments;
+    private final ParquetTypes types;
+    private final @Nullable PageCodec codec;
+    private final Map<String, Values> instrumentValues;
 
-    private final Cut cut;
-    private final Valuation valuation;
-    private final ColumnWidths widths = new ColumnWidths();
-    private final Values accountIds;
-    private final Values accountNames;
-    private final Values desks;
-    private final Values instrumentIds;
-    private final Values symbols;
-    private final Values currencies;
-    private final Values marks;
-    private final Values multipliers;
+    /** An encoder has arrays as long as the instrument list, so the slices share them. */
+    private final Queue<RowGroupEncoder> idleEncoders = new ConcurrentLinkedQueue<>();
 
-    private ParquetExporter(Cut cut) {
-        this.cut = cut;
-        valuation = new Valuation(cut);
-        valuation
-                .getInstruments()
-                .forEach(instrument -> widths.quantity.includeDigits(
-                        0, instrument.quantityScale() > QUANTITY.scale() ? Decimals.MAX_SCALE : 0));
-        accountIds = Values.ofIds("account_id", valuation.getAccounts(), Account::id);
-        accountNames = Values.ofTexts("account_name", valuation.getAccounts(), Account::name);
-        desks = Values.ofTexts("desk", valuation.getAccounts(), Account::desk);
-        instrumentIds = Values.ofIds("instrument_id", valuation.getInstruments(), Instrument::id);
-        symbols = Values.ofTexts("symbol", valuation.getInstruments(), Instrument::symbol);
-        currencies = Values.ofTexts("currency", valuation.getInstruments(), Instrument::currency);
-        marks = encodeInstrumentDecimals(MARK, valuation.marks);
-        multipliers = encodeInstrumentDecimals(MULTIPLIER, valuation.multipliers);
+    private ParquetExporter(
+            List<ExportColumn> columns, Valuation instruments, ParquetTypes types, @Nullable PageCodec codec) {
+        this.columns = columns;
+        this.instruments = instruments;
+        this.types = types;
+        this.codec = codec;
+        instrumentValues = encodeValues(instruments, Owner.INSTRUMENT);
     }
 
+    /** Writes {@link ExportColumn#EXPORTED} uncompressed, with types that hold every value. */
     public static void exportCut(Cut cut, OutputStream output) throws IOException {
-        new ParquetExporter(cut).writeFile(output);
+        Valuation valuation = new Valuation(cut);
+        ParquetTypes types = ParquetTypes.scanRows(cut, valuation, ExportColumn.EXPORTED);
+        new ParquetExporter(ExportColumn.EXPORTED, valuation, types, null)
+                .writeFile(cut, valuation, Map.of(), OrderedPipeline.getDefaultEncoderCount(), output);
     }
 
-    private void writeFile(OutputStream output) throws IOException {
-        OrderedPipeline.processBlocks(cut.getChunkCount(), () -> new WidthScanner(widths));
-        ParquetWriter writer = new ParquetWriter(output);
+    /**
+     * Returns a writer of {@link ExportColumn#PUBLISHED} with compression and statistics, for the cut of which {@code part}
+     * holds any slices. Its types are equal for all slices.
+     */
+    public static ParquetExporter forSlices(Cut part, PageCodec codec, boolean usesTextDecimals) {
+        Valuation valuation = new Valuation(part);
+        return new ParquetExporter(
+                ExportColumn.PUBLISHED,
+                valuation,
+                ParquetTypes.deriveFromInstruments(valuation, usesTextDecimals),
+                codec);
+    }
+
+    /**
+     * Writes the rows of {@code slice}, with {@code metadata} in the footer.
+     *
+     * @throws ArithmeticException if an amount has more integer digits than its column
+     */
+    public void writeSlice(Cut slice, Map<String, String> metadata, int encoderCount, OutputStream output)
+            throws IOException {
+        writeFile(slice, instruments.withAccountsOf(slice), metadata, encoderCount, output);
+    }
+
+    private void writeFile(
+            Cut cut, Valuation valuation, Map<String, String> metadata, int encoderCount, OutputStream output)
+            throws IOException {
+        OutputTable table = new OutputTable(cut, valuation, encodeValues(valuation, Owner.ACCOUNT), new ParquetWriter(output));
+        Queue<RowGroupEncoder> usedEncoders = new ConcurrentLinkedQueue<>();
         int groupCount = (cut.getChunkCount() + CHUNKS_PER_ROW_GROUP - 1) / CHUNKS_PER_ROW_GROUP;
-        OrderedPipeline.processBlocks(groupCount, () -> new RowGroupEncoder(writer));
-        writer.writeFooter(new RowGroupEncoder(writer).listColumns());
+        OrderedPipeline.processBlocks(groupCount, encoderCount, () -> acquireEncoder(table, usedEncoders));
+        RowGroupEncoder encoder = Objects.requireNonNullElseGet(usedEncoders.peek(), () -> acquireEncoder(table, usedEncoders));
+        table.writer.writeFooter(
+                encoder.encoders.stream().map(column -> column.column).toList(), metadata, codec != null);
+        idleEncoders.addAll(usedEncoders);
     }
 
-    private Values encodeInstrumentDecimals(ParquetColumn standardColumn, DecimalArray decimals) {
-        int instrumentCount = valuation.getInstruments().size();
-        MutableDecimal value = new MutableDecimal();
-        Width width = new Width();
-        for (int index = 0; index < instrumentCount; index++) {
-            width.includeValue(decimals.loadValue(index, value) ? value : null);
+    private RowGroupEncoder acquireEncoder(OutputTable table, Queue<RowGroupEncoder> usedEncoders) {
+        RowGroupEncoder encoder = new RowGroupEncoder(table, idleEncoders.poll());
+        usedEncoders.add(encoder);
+        return encoder;
+    }
+
+    private Map<String, Values> encodeValues(Valuation valuation, Owner owner) {
+        Map<String, Values> values = new HashMap<>();
+        for (ExportColumn column : columns) {
+            if (column instanceof Owned owned && owned.owner() == owner) {
+                values.put(column.name(), encodeValues(valuation, owned));
+            }
         }
-        ParquetColumn column = width.widenColumn(standardColumn);
-        return Values.of(column, instrumentCount, (writer, index) -> {
-            if (decimals.loadValue(index, value)) {
-                column.writeDecimal(value, writer);
+        return values;
+    }
+
+    private Values encodeValues(Valuation valuation, Owned column) {
+        int ownerCount = valuation.countOwners(column.owner());
+        if (column instanceof ExportColumn.Id) {
+            return Values.of(
+                    ParquetColumn.ofRequired(column.name(), ParquetColumn.Type.INT32),
+                    ownerCount,
+                    (writer, index) -> writer.writeInt(valuation.getOwnerId(column.owner(), index)));
+        }
+        if (column instanceof Text text) {
+            return Values.of(
+                    ParquetColumn.ofRequired(column.name(), ParquetColumn.Type.STRING), ownerCount, (writer, index) -> {
+                        byte[] bytes = text.reader().readText(valuation, index).getBytes(StandardCharsets.UTF_8);
+                        writer.writeInt(bytes.length).writeRaw(bytes, 0, bytes.length);
+                    });
+        }
+        InstrumentDecimal decimal = (InstrumentDecimal) column;
+        ParquetColumn type = types.selectType(decimal);
+        MutableDecimal value = new MutableDecimal();
+        return Values.of(type, ownerCount, (writer, index) -> {
+            if (valuation.getTerms(decimal.term()).loadValue(index, value)) {
+                type.writeDecimal(value, writer);
             }
         });
     }
 
-    /** The most digits on each side of the decimal point in a set of values. */
-    private static final class Width {
-        private int integerDigitCount;
-        private int scale;
-
-        void includeValue(@Nullable MutableDecimal value) {
-            if (value != null) {
-                includeDigits(value.countIntegerDigits(), value.getScale());
-            }
-        }
-
-        void includeWidth(Width other) {
-            includeDigits(other.integerDigitCount, other.scale);
-        }
-
-        ParquetColumn widenColumn(ParquetColumn standardColumn) {
-            return standardColumn.widenFor(integerDigitCount, scale);
-        }
-
-        private void includeDigits(int otherIntegerDigitCount, int otherScale) {
-            integerDigitCount = Math.max(integerDigitCount, otherIntegerDigitCount);
-            scale = Math.max(scale, otherScale);
-        }
-    }
-
-    private record ColumnWidths(Width quantity, Width cash, Width mark, Width profit) {
-        ColumnWidths() {
-            this(new Width(), new Width(), new Width(), new Width());
-        }
-
-        void includeRow(ValuedRow row) {
-            quantity.includeValue(row.getQuantity());
-            cash.includeValue(row.getCash());
-            mark.includeValue(row.findMark());
-            profit.includeValue(row.findProfit());
-        }
-
-        void includeWidths(ColumnWidths other) {
-            quantity.includeWidth(other.quantity);
-            cash.includeWidth(other.cash);
-            mark.includeWidth(other.mark);
-            profit.includeWidth(other.profit);
-        }
-    }
-
-    private final class WidthScanner implements OrderedPipeline.BlockEncoder {
-        private final ColumnWidths totalWidths;
-        private final ValuedRow valued = new ValuedRow(valuation);
-        private ColumnWidths chunkWidths = new ColumnWidths();
-
-        WidthScanner(ColumnWidths totalWidths) {
-            this.totalWidths = totalWidths;
-        }
-
-        @Override
-        public void encodeBlock(int chunkIndex) {
-            chunkWidths = new ColumnWidths();
-            valued.forEachRow(cut, chunkIndex, () -> chunkWidths.includeRow(valued));
-        }
-
-        @Override
-        public void writeBlock() {
-            totalWidths.includeWidths(chunkWidths);
-        }
-    }
+    /** The input and output of one file. */
+    private record OutputTable(Cut cut, Valuation valuation, Map<String, Values> accountValues, ParquetWriter writer) {}
 
     private final class RowGroupEncoder implements OrderedPipeline.BlockEncoder {
-        private final ParquetWriter writer;
-        private final ValuedRow valued = new ValuedRow(valuation);
-        private final DictionaryEncoder accountId = new DictionaryEncoder(accountIds);
-        private final DictionaryEncoder instrumentId = new DictionaryEncoder(instrumentIds);
-        private final DictionaryEncoder symbol = new DictionaryEncoder(symbols);
-        private final DictionaryEncoder currency = new DictionaryEncoder(currencies);
-        private final DecimalEncoder quantity = new DecimalEncoder(widths.quantity.widenColumn(QUANTITY));
-        private final DecimalEncoder cash = new DecimalEncoder(widths.cash.widenColumn(CASH));
-        private final DictionaryEncoder mark = new DictionaryEncoder(marks);
-        private final DecimalEncoder profit = new DecimalEncoder(widths.profit.widenColumn(PROFIT));
-        private final DictionaryEncoder accountName = new DictionaryEncoder(accountNames);
-        private final DictionaryEncoder desk = new DictionaryEncoder(desks);
-        private final DictionaryEncoder multiplier = new DictionaryEncoder(multipliers);
-        private final List<ColumnEncoder> encoders = List.of(
-                accountId, instrumentId, symbol, currency, quantity, cash, mark, profit, accountName, desk, multiplier);
+        private final OutputTable table;
+        private final ValuedRow valued;
+        private final List<ColumnEncoder> encoders = new ArrayList<>();
+        private final DictionaryEncoder[] accountEncoders;
+        private final DictionaryEncoder[] instrumentEncoders;
+        private final DecimalEncoder[] amountEncoders;
+        private final Amount[] amounts;
         private int rowCount;
 
-        RowGroupEncoder(ParquetWriter writer) {
-            this.writer = writer;
-        }
-
-        List<ParquetColumn> listColumns() {
-            return encoders.stream().map(encoder -> encoder.column).toList();
+        /** Takes over the column encoders of {@code idle} that do not depend on the accounts. */
+        RowGroupEncoder(OutputTable table, @Nullable RowGroupEncoder idle) {
+            this.table = table;
+            valued = new ValuedRow(table.valuation);
+            List<DictionaryEncoder> ofAccounts = new ArrayList<>();
+            List<DictionaryEncoder> ofInstruments = new ArrayList<>();
+            List<DecimalEncoder> ofAmounts = new ArrayList<>();
+            List<Amount> amountList = new ArrayList<>();
+            for (ExportColumn column : columns) {
+                Values accountValues = table.accountValues.get(column.name());
+                ColumnEncoder encoder = accountValues != null
+                        ? new DictionaryEncoder(accountValues, codec)
+                        : idle != null ? idle.encoders.get(encoders.size()) : createEncoder(column);
+                encoders.add(encoder);
+                if (column instanceof RowDecimal decimal) {
+                    ofAmounts.add((DecimalEncoder) encoder);
+                    amountList.add(decimal.amount());
+                } else {
+                    (accountValues != null ? ofAccounts : ofInstruments).add((DictionaryEncoder) encoder);
+                }
+            }
+            accountEncoders = ofAccounts.toArray(DictionaryEncoder[]::new);
+            instrumentEncoders = ofInstruments.toArray(DictionaryEncoder[]::new);
+            amountEncoders = ofAmounts.toArray(DecimalEncoder[]::new);
+            amounts = amountList.toArray(Amount[]::new);
         }
 
         @Override
         public void encodeBlock(int groupIndex) {
             encoders.forEach(ColumnEncoder::startRowGroup);
             rowCount = 0;
-            int endIndex = Math.min(cut.getChunkCount(), (groupIndex + 1) * CHUNKS_PER_ROW_GROUP);
+            int endIndex = Math.min(table.cut.getChunkCount(), (groupIndex + 1) * CHUNKS_PER_ROW_GROUP);
             for (int chunkIndex = groupIndex * CHUNKS_PER_ROW_GROUP; chunkIndex < endIndex; chunkIndex++) {
-                int chunkRowCount = valued.forEachRow(cut, chunkIndex, this::encodeRow);
+                int chunkRowCount = valued.forEachRow(table.cut, chunkIndex, this::encodeRow);
                 encoders.forEach(encoder -> encoder.finishDataPage(chunkRowCount));
                 rowCount += chunkRowCount;
             }
@@ -188,24 +183,39 @@ public final class ParquetExporter {
 
         @Override
         public void writeBlock() throws IOException {
-            writer.writeRowGroup(rowCount, encoders);
+            table.writer.writeRowGroup(rowCount, encoders);
+        }
+
+        private ColumnEncoder createEncoder(ExportColumn column) {
+            return column instanceof RowDecimal decimal
+                    ? new DecimalEncoder(types.selectType(decimal), codec)
+                    : new DictionaryEncoder(Objects.requireNonNull(instrumentValues.get(column.name())), codec);
         }
 
         private void encodeRow() {
             int account = valued.getAccountIndex();
-            accountId.addValueOf(account);
-            accountName.addValueOf(account);
-            desk.addValueOf(account);
+            for (DictionaryEncoder encoder : accountEncoders) {
+                encoder.addValueOf(account);
+            }
             int instrument = valued.getInstrumentIndex();
-            instrumentId.addValueOf(instrument);
-            symbol.addValueOf(instrument);
-            currency.addValueOf(instrument);
-            mark.addValueOf(instrument);
-            multiplier.addValueOf(instrument);
-            quantity.addDecimal(valued.getQuantity());
-            cash.addDecimal(valued.getCash());
+            for (DictionaryEncoder encoder : instrumentEncoders) {
+                encoder.addValueOf(instrument);
+            }
+            for (int index = 0; index < amounts.length; index++) {
+                MutableDecimal value = valued.findAmount(amounts[index]);
+                // An export has scanned its rows for their types already.
+                if (codec != null && value != null && !amountEncoders[index].column.canHold(value)) {
+                    throw describeOverflow(amountEncoders[index].column, value);
+                }
+                amountEncoders[index].addDecimal(value);
+            }
+        }
 
-            profit.addDecimal(valued.findProfit());
+        private ArithmeticException describeOverflow(ParquetColumn column, MutableDecimal value) {
+            return new ArithmeticException(column.name() + " " + value.toBigDecimal().toPlainString() + " of account "
+                    + table.valuation.getOwnerId(Owner.ACCOUNT, valued.getAccountIndex()) + " in instrument "
+                    + table.valuation.getOwnerId(Owner.INSTRUMENT, valued.getInstrumentIndex())
+                    + " does not fit DECIMAL(" + column.precision() + ", " + column.scale() + ")");
         }
     }
 }

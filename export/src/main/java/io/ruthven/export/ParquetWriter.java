@@ -1,5 +1,8 @@
 package io.ruthven.export;
 
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.Collections;
 import io.ruthven.protocol.ByteWriter;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -27,7 +30,6 @@ final class ParquetWriter {
     }
 
     void writeRowGroup(int rowCount, List<ColumnEncoder> encoders) throws IOException {
-        long startOffset = fileOffset;
         List<ThriftStruct> columnChunks = new ArrayList<>();
         for (ColumnEncoder encoder : encoders) {
             columnChunks.add(encoder.describeChunk(fileOffset, rowCount));
@@ -37,22 +39,30 @@ final class ParquetWriter {
         }
         rowGroups.add(new ThriftStruct()
                 .putStructs(1, columnChunks)
-                .putLong(2, fileOffset - startOffset)
+                .putLong(2, encoders.stream().mapToLong(ColumnEncoder::getUncompressedLength).sum())
                 .putLong(3, rowCount));
         totalRowCount += rowCount;
     }
 
-    void writeFooter(List<ParquetColumn> columns) throws IOException {
+    void writeFooter(List<ParquetColumn> columns, Map<String, String> metadata, boolean hasStatistics) throws IOException {
         List<ThriftStruct> schema = new ArrayList<>();
         schema.add(new ThriftStruct().putString(4, "schema").putInt(5, columns.size()));
         columns.forEach(column -> schema.add(column.toSchemaElement()));
-        ByteWriter footer = new ThriftStruct()
+        ThriftStruct file = new ThriftStruct()
                 .putInt(1, FORMAT_VERSION)
                 .putStructs(2, schema)
                 .putLong(3, totalRowCount)
-                .putStructs(4, rowGroups)
-                .putString(6, "ruthven")
-                .encode(new ByteWriter());
+                .putStructs(4, rowGroups);
+        if (!metadata.isEmpty()) {
+            file.putStructs(5, new TreeMap<>(metadata).entrySet().stream()
+                    .map(entry -> new ThriftStruct().putString(1, entry.getKey()).putString(2, entry.getValue())).toList());
+        }
+        file.putString(6, "ruthven");
+        if (hasStatistics) {
+            // Readers ignore minima and maxima unless each column declares TYPE_ORDER.
+            file.putStructs(7, Collections.nCopies(columns.size(), new ThriftStruct().putStruct(1, new ThriftStruct())));
+        }
+        ByteWriter footer = file.encode(new ByteWriter());
         writeBytes(footer.writeInt(footer.getLength()).writeInt(MAGIC));
     }
 

@@ -32,6 +32,11 @@ final class ThriftStruct {
         return this;
     }
 
+    ThriftStruct putBytes(int fieldId, byte[] value) {
+        beginField(fieldId, BINARY).writeBytes(value);
+        return this;
+    }
+
     ThriftStruct putStruct(int fieldId, ThriftStruct value) {
         value.encode(beginField(fieldId, STRUCT));
         return this;

@@ -1,5 +1,8 @@
 package io.ruthven.export;
 
+import io.ruthven.export.ExportColumn.Owner;
+import io.ruthven.export.ExportColumn.Term;
+import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Mark;
@@ -10,6 +13,7 @@ import java.util.concurrent.ForkJoinTask;
 
 /** The accounts, instruments and marks of one cut, numbered densely. Any number of {@link ValuedRow}s may share it. */
 public final class Valuation {
+    private final SliceRange slices;
     private final List<Account> accounts;
     private final IdIndex accountIndexes;
     private final List<Instrument> instruments;
@@ -44,8 +48,38 @@ public final class Valuation {
         unitValues = new DecimalArray(ids.length);
         decodedMarks.join().forEach(this::addMark);
         accounts = decodedAccounts.join();
-        accountIndexes =
-                new IdIndex("account", accounts.stream().mapToInt(Account::id).toArray());
+        accountIndexes = indexAccounts(accounts);
+        slices = cut.getSlices();
+    }
+
+    private Valuation(Valuation shared, Cut part) {
+        accounts = part.decodeAccounts();
+        accountIndexes = indexAccounts(accounts);
+        slices = part.getSlices();
+        instruments = shared.instruments;
+        instrumentIndexes = shared.instrumentIndexes;
+        quantityScales = shared.quantityScales;
+        cashScales = shared.cashScales;
+        multipliers = shared.multipliers;
+        marks = shared.marks;
+        unitValues = shared.unitValues;
+    }
+
+    /** Returns the valuation of other slices of the same cut, which shares the instruments of this one. */
+    Valuation withAccountsOf(Cut part) {
+        return part.getSlices().equals(slices) ? this : new Valuation(this, part);
+    }
+
+    int countOwners(Owner owner) {
+        return owner == Owner.ACCOUNT ? accounts.size() : instruments.size();
+    }
+
+    int getOwnerId(Owner owner, int index) {
+        return owner == Owner.ACCOUNT ? accounts.get(index).id() : instruments.get(index).id();
+    }
+
+    DecimalArray getTerms(Term term) {
+        return term == Term.MARK ? marks : multipliers;
     }
 
     /** Returns the accounts in ascending order of ID. An account's index is its position in this list. */
@@ -68,6 +102,10 @@ public final class Valuation {
 
     public Instrument getInstrument(int instrumentId) {
         return instruments.get(getInstrumentIndex(instrumentId));
+    }
+
+    private static IdIndex indexAccounts(List<Account> accounts) {
+        return new IdIndex("account", accounts.stream().mapToInt(Account::id).toArray());
     }
 
     private void addMark(Mark mark) {

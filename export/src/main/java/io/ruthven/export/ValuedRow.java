@@ -1,18 +1,20 @@
 package io.ruthven.export;
 
+import io.ruthven.export.ExportColumn.Amount;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.cut.RowCodec;
 import org.jspecify.annotations.Nullable;
 
-/** A flyweight for one thread: the current row's exact quantity, cash, mark and profit. */
+/** A flyweight for one thread: the current row's exact amounts. */
 final class ValuedRow {
     private final Valuation valuation;
     private final RowBatch rows = new RowBatch();
     private final MutableDecimal quantity = new MutableDecimal();
     private final MutableDecimal cash = new MutableDecimal();
-    private final MutableDecimal mark = new MutableDecimal();
-    private final MutableDecimal profit = new MutableDecimal();
+    private final MutableDecimal unitValue = new MutableDecimal();
+    private final MutableDecimal product = new MutableDecimal();
+    private final MutableDecimal zero = new MutableDecimal();
     private final int[] instrumentIndexes = new int[RowCodec.CHUNK_ROW_COUNT];
     private int row;
     private int accountIndex;
@@ -47,34 +49,25 @@ final class ValuedRow {
         return instrumentIndexes[row];
     }
 
-    MutableDecimal getQuantity() {
-        return quantity;
-    }
-
-    MutableDecimal getCash() {
-        return cash;
-    }
-
+    /** Returns null for the profit and the market value of an open position without a mark. The next call reuses the result. */
     @Nullable
-    MutableDecimal findMark() {
-        return hasMark ? mark : null;
-    }
-
-    /** Returns cash + quantity x mark x multiplier, or null for an open position without a mark. */
-    @Nullable
-    MutableDecimal findProfit() {
-        if (hasMark) {
-            return profit;
+    MutableDecimal findAmount(Amount amount) {
+        if (amount == Amount.QUANTITY) {
+            return quantity;
         }
-        return rows.getQuantity(row) == 0 ? cash : null;
+        if (amount == Amount.CASH) {
+            return cash;
+        }
+        if (!hasMark) {
+            return rows.getQuantity(row) != 0 ? null : amount == Amount.PROFIT ? cash : zero;
+        }
+        product.setMultiplyAdd(quantity, unitValue, amount == Amount.PROFIT ? cash : zero);
+        return product;
     }
 
     private void valueRow(int instrumentIndex) {
         quantity.setValue(rows.getQuantity(row), valuation.quantityScales[instrumentIndex]);
         cash.setValue(rows.getCashHigh(row), rows.getCashLow(row), valuation.cashScales[instrumentIndex]);
-        hasMark = valuation.marks.loadValue(instrumentIndex, mark);
-        if (valuation.unitValues.loadValue(instrumentIndex, profit)) {
-            profit.setMultiplyAdd(quantity, profit, cash);
-        }
+        hasMark = valuation.unitValues.loadValue(instrumentIndex, unitValue);
     }
 }
