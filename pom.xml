@@ -30,11 +30,13 @@
     <module>eod</module>
     <module>fix-gateway</module>
     <module>kafka</module>
+    <module>tables</module>
     <module>loadgen</module>
     <module>cli</module>
     <module>simulator</module>
     <module>fault-tests</module>
     <module>kafka-tests</module>
+    <module>tables-tests</module>
   </modules>
 
   <properties>

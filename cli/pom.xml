@@ -37,6 +37,11 @@
     </dependency>
     <dependency>
       <groupId>io.ruthven</groupId>
+      <artifactId>ruthven-tables</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.ruthven</groupId>
       <artifactId>ruthven-loadgen</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -59,6 +64,8 @@
     <ruthven.lib.directory>${project.build.directory}/lib</ruthven.lib.directory>
     <!-- Only the kafka command has these on its class path. release.xml lists them too. -->
     <kafka.artifacts>kafka-clients,lz4-java,snappy-java,zstd-jni</kafka.artifacts>
+    <!-- Likewise for cut publish and the commands with an S3 URL. -->
+    <tables.groups>software.amazon.awssdk,software.amazon.eventstream,org.reactivestreams,org.postgresql,org.checkerframework,com.github.luben</tables.groups>
     <!-- picocli assigns the annotated fields by reflection. -->
     <errorprone.exclusions>-Xep:ArrayRecordComponent:OFF -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.Spec</errorprone.exclusions>
   </properties>
@@ -109,6 +116,7 @@
             <configuration>
               <includeScope>runtime</includeScope>
               <excludeArtifactIds>${kafka.artifacts}</excludeArtifactIds>
+              <excludeGroupIds>${tables.groups}</excludeGroupIds>
               <outputDirectory>${ruthven.lib.directory}</outputDirectory>
             </configuration>
           </execution>
@@ -121,6 +129,18 @@
             <configuration>
               <includeArtifactIds>${kafka.artifacts}</includeArtifactIds>
               <outputDirectory>${ruthven.lib.directory}/kafka</outputDirectory>
+            </configuration>
+          </execution>
+          <execution>
+            <id>tables</id>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <includeGroupIds>${tables.groups}</includeGroupIds>
+              <outputDirectory>${ruthven.lib.directory}/tables</outputDirectory>
             </configuration>
           </execution>
         </executions>

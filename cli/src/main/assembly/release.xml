@@ -63,6 +63,11 @@
         <exclude>*:lz4-java</exclude>
         <exclude>*:snappy-java</exclude>
         <exclude>*:zstd-jni</exclude>
+        <exclude>software.amazon.awssdk:*</exclude>
+        <exclude>software.amazon.eventstream:*</exclude>
+        <exclude>org.reactivestreams:*</exclude>
+        <exclude>org.postgresql:*</exclude>
+        <exclude>org.checkerframework:*</exclude>
       </excludes>
     </dependencySet>
     <dependencySet>
@@ -71,6 +76,17 @@
         <include>*:kafka-clients</include>
         <include>*:lz4-java</include>
         <include>*:snappy-java</include>
+        <include>*:zstd-jni</include>
+      </includes>
+    </dependencySet>
+    <dependencySet>
+      <outputDirectory>lib/tables</outputDirectory>
+      <includes>
+        <include>software.amazon.awssdk:*</include>
+        <include>software.amazon.eventstream:*</include>
+        <include>org.reactivestreams:*</include>
+        <include>org.postgresql:*</include>
+        <include>org.checkerframework:*</include>
         <include>*:zstd-jni</include>
       </includes>
     </dependencySet>

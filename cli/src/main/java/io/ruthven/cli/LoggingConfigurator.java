@@ -39,6 +39,8 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
         Logger root = loggerContext.getLogger(Logger.ROOT_LOGGER_NAME);
         root.setLevel(Level.toLevel(System.getenv("RUTHVEN_LOG_LEVEL"), Level.INFO));
         root.addAppender(appender);
+        // At lower levels the SDK logs signed requests, with their session tokens.
+        loggerContext.getLogger("software.amazon.awssdk").setLevel(Level.WARN);
         return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
     }
 

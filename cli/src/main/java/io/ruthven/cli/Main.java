@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.ruthven.cli.framework.Durations;
 import io.ruthven.cli.framework.ErrorReporter;
 import io.ruthven.cli.framework.JsonObject;
+import io.ruthven.cli.framework.Location;
 import io.ruthven.client.file.LocalPaths;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.EpochMicros;
@@ -106,7 +107,8 @@ public final class Main {
         CommandRegistry.addCommands(commandLine, arguments);
         return commandLine
                 .registerConverter(OffsetDateTime.class, new Converter<>(EpochMicros::parseTime))
-                .registerConverter(Path.class, new Converter<>(Main::parsePath))
+                .registerConverter(Path.class, new Converter<>(text -> parseLocation(text, LocalPaths::parsePath)))
+                .registerConverter(Location.class, new Converter<>(text -> parseLocation(text, Location::parse)))
                 .registerConverter(Duration.class, new Converter<>(Durations::parseDuration))
                 .registerConverter(SliceRange.class, new Converter<>(SliceRange::parse))
                 .registerConverter(LocalDate.class, new Converter<>(Main::parseDate))
@@ -141,9 +143,10 @@ public final class Main {
         }
     }
 
-    private static Path parsePath(String text) {
+    /** picocli would repeat the text of any other exception, and a URL may hold a credential. */
+    private static <T> T parseLocation(String text, Function<String, T> parser) {
         try {
-            return LocalPaths.parsePath(text);
+            return parser.apply(text);
         } catch (IllegalArgumentException e) {
             throw new CommandLine.TypeConversionException(e.getMessage());
         }

@@ -26,15 +26,17 @@ final class DateCloser {
     private final JobContext context;
     private final Path directory;
     private final ClosingGuard guard;
+    private final DirectorySync sync;
     private final Map<LocalDate, FillArchive> writtenArchives = new TreeMap<>();
 
     /** The cluster's answer to closing the dates before {@code firstOpenDate}. */
     record Closing(LocalDate firstOpenDate, Result result) {}
 
-    DateCloser(JobContext context, Path directory, ClosingGuard guard) {
+    DateCloser(JobContext context, Path directory, ClosingGuard guard, DirectorySync sync) {
         this.context = context;
         this.directory = directory;
         this.guard = guard;
+        this.sync = sync;
     }
 
     /** Returns the last attempt, or nothing if the guard lets no date close. */
@@ -50,6 +52,7 @@ final class DateCloser {
                 guard.reportUnfinishedSources();
                 return Optional.empty();
             }
+            sync.syncDirectory();
             Result result = context.submitCommand(new CloseDates(
                     firstOpenDate,
                     summary.position(),

@@ -40,8 +40,14 @@ public final class EndOfDayJob {
     private final JobContext context;
     private final EndOfDayRequest request;
     private final LocalDate tradeDate;
+    private final DirectorySync sync;
 
     public EndOfDayJob(JobContext context, EndOfDayRequest request) {
+        this(context, request, DirectorySync.NONE);
+    }
+
+    public EndOfDayJob(JobContext context, EndOfDayRequest request, DirectorySync sync) {
+        this.sync = sync;
         this.context = context;
         this.request = request;
         this.tradeDate = request.tradeDate();
@@ -50,9 +56,9 @@ public final class EndOfDayJob {
     /** Returns the manifest that it wrote last. */
     public Manifest run() throws IOException {
         try (DirectoryLock lock = DirectoryLock.acquire(request.outputDirectory())) {
-            Extract extract = new Extract(lock.getDirectory(), tradeDate);
+            Extract extract = new Extract(lock.getDirectory(), tradeDate, sync);
             ClosingGuard guard = new ClosingGuard(context, request);
-            DateCloser closer = new DateCloser(context, lock.getDirectory(), guard);
+            DateCloser closer = new DateCloser(context, lock.getDirectory(), guard, sync);
             extract.checkCluster(context, request);
             boolean isIdle = guard.waitUntilIdle().isPresent();
             String marksVersion = selectMarksVersion(extract);

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Extract {
     static final String MANIFEST_NAME = "manifest.json";
-    private static final String INCOMPLETE_MANIFEST_NAME = "incomplete.json";
+    static final String INCOMPLETE_MANIFEST_NAME = "incomplete.json";
     private static final String LATER_CHANGES_NAME = "later-dated-changes.csv";
     static final String CUT_STEM = "positions";
     private static final String SPLITS_NAME =
@@ -53,6 +53,7 @@ public final class Extract {
 
     private final Path directory;
     private final LocalDate tradeDate;
+    private final DirectorySync sync;
     private final Path manifestFile;
     private final Path incompleteManifestFile;
     private final @Nullable Manifest existing;
@@ -61,7 +62,8 @@ public final class Extract {
     private @Nullable RestoreCheck restoreCheck;
 
     /** Checks that the locked {@code directory} holds no other date, so that a wrong path fails before anything is pinned. */
-    Extract(Path directory, LocalDate tradeDate) throws IOException {
+    Extract(Path directory, LocalDate tradeDate, DirectorySync sync) throws IOException {
+        this.sync = sync;
         this.directory = directory;
         this.tradeDate = tradeDate;
         manifestFile = directory.resolve(MANIFEST_NAME);
@@ -209,6 +211,7 @@ public final class Extract {
     void writeManifest(Manifest manifest) throws IOException {
         manifest.writeFile(manifestFile);
         Files.deleteIfExists(incompleteManifestFile);
+        sync.syncDirectory();
     }
 
     /** A restored cluster has a new ID, and keeps the cuts of its backup. */
@@ -251,6 +254,7 @@ public final class Extract {
         }
         manifest.setArchivedDates(List.copyOf(closedDates), List.of());
         manifest.writeFile(incompleteManifestFile);
+        sync.syncDirectory();
         return manifest;
     }
 
@@ -308,16 +312,36 @@ public final class Extract {
         if (Files.exists(manifestFile)) {
             Files.move(manifestFile, incompleteManifestFile, StandardCopyOption.ATOMIC_MOVE);
             OutputFile.syncPath(directory);
+            sync.syncDirectory();
         }
         for (String name : names) {
             if (Files.exists(directory.resolve(name))) {
-                Files.move(directory.resolve(name), subdirectory.resolve(name));
+                moveFiles(directory.resolve(name), subdirectory.resolve(name));
             }
         }
         OutputFile.syncPath(subdirectory);
+        sync.syncDirectory();
         boolean isComplete = earlier.listsFile(directory.resolve(CUT_STEM + ".cut"));
-        Files.move(incompleteManifestFile, subdirectory.resolve(isComplete ? MANIFEST_NAME : INCOMPLETE_MANIFEST_NAME));
+        moveFiles(incompleteManifestFile, subdirectory.resolve(isComplete ? MANIFEST_NAME : INCOMPLETE_MANIFEST_NAME));
         OutputFile.syncPath(subdirectory);
+        sync.syncDirectory();
+    }
+
+    /** A {@link DirectorySync} moves by copying and deleting, so an interrupted one leaves equal files on both sides. */
+    private static void moveFiles(Path source, Path target) throws IOException {
+        if (Files.isDirectory(source) && Files.isDirectory(target)) {
+            try (Stream<Path> entries = Files.list(source)) {
+                for (Path entry : entries.toList()) {
+                    moveFiles(entry, target.resolve(entry.getFileName()));
+                }
+            }
+            OutputFile.syncPath(target);
+            Files.delete(source);
+        } else if (Files.isRegularFile(target) && Files.mismatch(source, target) < 0) {
+            Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+        } else {
+            Files.move(source, target);
+        }
     }
 
     private void writeExports(Manifest manifest, String stem, Cut cut) throws IOException {

@@ -77,11 +77,13 @@ public final class ParquetExporter {
     private void writeFile(
             Cut cut, Valuation valuation, Map<String, String> metadata, int encoderCount, OutputStream output)
             throws IOException {
-        OutputTable table = new OutputTable(cut, valuation, encodeValues(valuation, Owner.ACCOUNT), new ParquetWriter(output));
+        OutputTable table =
+                new OutputTable(cut, valuation, encodeValues(valuation, Owner.ACCOUNT), new ParquetWriter(output));
         Queue<RowGroupEncoder> usedEncoders = new ConcurrentLinkedQueue<>();
         int groupCount = (cut.getChunkCount() + CHUNKS_PER_ROW_GROUP - 1) / CHUNKS_PER_ROW_GROUP;
         OrderedPipeline.processBlocks(groupCount, encoderCount, () -> acquireEncoder(table, usedEncoders));
-        RowGroupEncoder encoder = Objects.requireNonNullElseGet(usedEncoders.peek(), () -> acquireEncoder(table, usedEncoders));
+        RowGroupEncoder encoder =
+                Objects.requireNonNullElseGet(usedEncoders.peek(), () -> acquireEncoder(table, usedEncoders));
         table.writer.writeFooter(
                 encoder.encoders.stream().map(column -> column.column).toList(), metadata, codec != null);
         idleEncoders.addAll(usedEncoders);
@@ -212,10 +214,11 @@ public final class ParquetExporter {
         }
 
         private ArithmeticException describeOverflow(ParquetColumn column, MutableDecimal value) {
-            return new ArithmeticException(column.name() + " " + value.toBigDecimal().toPlainString() + " of account "
-                    + table.valuation.getOwnerId(Owner.ACCOUNT, valued.getAccountIndex()) + " in instrument "
-                    + table.valuation.getOwnerId(Owner.INSTRUMENT, valued.getInstrumentIndex())
-                    + " does not fit DECIMAL(" + column.precision() + ", " + column.scale() + ")");
+            return new ArithmeticException(
+                    column.name() + " " + value.toBigDecimal().toPlainString() + " of account "
+                            + table.valuation.getOwnerId(Owner.ACCOUNT, valued.getAccountIndex()) + " in instrument "
+                            + table.valuation.getOwnerId(Owner.INSTRUMENT, valued.getInstrumentIndex())
+                            + " does not fit DECIMAL(" + column.precision() + ", " + column.scale() + ")");
         }
     }
 }

@@ -1,8 +1,5 @@
 package io.ruthven.export;
 
-import java.util.Map;
-import java.util.EnumMap;
-import java.util.Objects;
 import io.ruthven.export.ExportColumn.Amount;
 import io.ruthven.export.ExportColumn.InstrumentDecimal;
 import io.ruthven.export.ExportColumn.RowDecimal;
@@ -11,7 +8,10 @@ import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.number.Decimals;
 import java.io.IOException;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,13 +1,13 @@
 package io.ruthven.export;
 
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.Collections;
 import io.ruthven.protocol.ByteWriter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Frames encoded columns as a Parquet file. Field IDs are those of parquet.thrift. Unlike a library's writer, it takes
@@ -39,12 +39,17 @@ final class ParquetWriter {
         }
         rowGroups.add(new ThriftStruct()
                 .putStructs(1, columnChunks)
-                .putLong(2, encoders.stream().mapToLong(ColumnEncoder::getUncompressedLength).sum())
+                .putLong(
+                        2,
+                        encoders.stream()
+                                .mapToLong(ColumnEncoder::getUncompressedLength)
+                                .sum())
                 .putLong(3, rowCount));
         totalRowCount += rowCount;
     }
 
-    void writeFooter(List<ParquetColumn> columns, Map<String, String> metadata, boolean hasStatistics) throws IOException {
+    void writeFooter(List<ParquetColumn> columns, Map<String, String> metadata, boolean hasStatistics)
+            throws IOException {
         List<ThriftStruct> schema = new ArrayList<>();
         schema.add(new ThriftStruct().putString(4, "schema").putInt(5, columns.size()));
         columns.forEach(column -> schema.add(column.toSchemaElement()));
@@ -54,13 +59,20 @@ final class ParquetWriter {
                 .putLong(3, totalRowCount)
                 .putStructs(4, rowGroups);
         if (!metadata.isEmpty()) {
-            file.putStructs(5, new TreeMap<>(metadata).entrySet().stream()
-                    .map(entry -> new ThriftStruct().putString(1, entry.getKey()).putString(2, entry.getValue())).toList());
+            file.putStructs(
+                    5,
+                    new TreeMap<>(metadata)
+                            .entrySet().stream()
+                                    .map(entry -> new ThriftStruct()
+                                            .putString(1, entry.getKey())
+                                            .putString(2, entry.getValue()))
+                                    .toList());
         }
         file.putString(6, "ruthven");
         if (hasStatistics) {
             // Readers ignore minima and maxima unless each column declares TYPE_ORDER.
-            file.putStructs(7, Collections.nCopies(columns.size(), new ThriftStruct().putStruct(1, new ThriftStruct())));
+            file.putStructs(
+                    7, Collections.nCopies(columns.size(), new ThriftStruct().putStruct(1, new ThriftStruct())));
         }
         ByteWriter footer = file.encode(new ByteWriter());
         writeBytes(footer.writeInt(footer.getLength()).writeInt(MAGIC));

@@ -2,12 +2,12 @@ package io.ruthven.export;
 
 import io.ruthven.export.ExportColumn.Owner;
 import io.ruthven.export.ExportColumn.Term;
-import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.IdIndex;
+import io.ruthven.protocol.slice.SliceRange;
 import java.util.List;
 import java.util.concurrent.ForkJoinTask;
 
@@ -75,7 +75,9 @@ public final class Valuation {
     }
 
     int getOwnerId(Owner owner, int index) {
-        return owner == Owner.ACCOUNT ? accounts.get(index).id() : instruments.get(index).id();
+        return owner == Owner.ACCOUNT
+                ? accounts.get(index).id()
+                : instruments.get(index).id();
     }
 
     DecimalArray getTerms(Term term) {

@@ -86,8 +86,9 @@ class ArchitectureTest {
         "eod, protocol runtime client csv export risk",
         "fix, protocol runtime client csv",
         "kafka, protocol client csv eod",
+        "tables, protocol client export",
         "loadgen, protocol runtime client",
-        "cli, protocol runtime storage rows state client server shard http csv export risk eod fix kafka loadgen"
+        "cli, protocol runtime storage rows state client server shard http csv export risk eod fix kafka tables loadgen"
     })
     void moduleUsesOnlyItsListedModules(String module, String allowedModules) {
         String[] allowedPackages = formatPackages(module + " " + allowedModules);

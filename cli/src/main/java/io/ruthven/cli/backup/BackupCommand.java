@@ -5,7 +5,10 @@ import io.ruthven.cli.framework.ClientOptions;
 import io.ruthven.cli.framework.CommandFailedException;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
+import io.ruthven.cli.framework.Location;
+import io.ruthven.cli.framework.S3Options;
 import io.ruthven.cli.framework.UsageException;
+import io.ruthven.cli.storage.WorkingDirectory;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
@@ -62,15 +65,15 @@ public final class BackupCommand extends BaseCommand {
             names = "--output-directory",
             required = true,
             paramLabel = "DIR",
-            description = "A new directory, or that of an interrupted backup.")
-    private Path outputDirectory;
+            description = "A new directory or S3 URL, or that of an interrupted backup.")
+    private Location output;
 
     @Option(
             names = "--previous",
             paramLabel = "DIR",
             description =
-                    "An earlier backup on the same file system, whose files are hard-linked instead of downloaded.")
-    private @Nullable Path previousDirectory;
+                    "An earlier backup on the same file system or also on S3, whose files the cluster need not send.")
+    private @Nullable Location previous;
 
     @Option(
             names = "--data-directory",
@@ -105,27 +108,42 @@ public final class BackupCommand extends BaseCommand {
     @Mixin
     private ClientOptions clientOptions;
 
+    @Mixin
+    private S3Options s3Options;
+
     @Override
     protected ExitStatus runCommand() throws IOException {
-        checkOutputDirectory();
-        JsonObject manifest = (dataDirectory != null ? copyDisk(dataDirectory) : copyCluster()).toJson();
-        manifest.writeFile(outputDirectory.resolve(BackupManifest.FILE_NAME));
-        printResult(manifest);
+        if (previous != null && (previous instanceof Location.Remote) != (output instanceof Location.Remote)) {
+            throw new UsageException("--previous and --output-directory must both be directories or both be S3 URLs");
+        }
+        printResult(runIn(output, this::writeBackup));
         return ExitStatus.SUCCESS;
     }
 
-    private void checkOutputDirectory() throws IOException {
+    private <T> T runIn(Location location, WorkingDirectory.Job<T> job) throws IOException {
+        return WorkingDirectory.runJob(location, s3Options, clientOptions.getTimeout(), this::printMessage, job);
+    }
+
+    private JsonObject writeBackup(WorkingDirectory target) throws IOException {
+        Path outputDirectory = target.getPath();
+        checkOutputDirectory(outputDirectory);
+        refuseForeignEntries(target.listRemoteKeys().stream().map(key -> key.replaceFirst("(?s)/.*", "")));
+        JsonObject manifest = (dataDirectory != null
+                        ? copyDisk(dataDirectory, outputDirectory)
+                        : copyClusterAfterPrevious(outputDirectory))
+                .toJson();
+        manifest.writeFile(outputDirectory.resolve(BackupManifest.FILE_NAME));
+        if (target.isMirror()) {
+            Files.deleteIfExists(outputDirectory.resolve("lock"));
+            target.uploadChanges(Set.of(BackupManifest.FILE_NAME));
+        }
+        return manifest;
+    }
+
+    private void checkOutputDirectory(Path outputDirectory) throws IOException {
         if (Files.exists(outputDirectory)) {
             try (Stream<Path> entries = Files.list(outputDirectory)) {
-                Optional<String> foreignName = entries.map(
-                                entry -> entry.getFileName().toString())
-                        .filter(name -> !OWN_ENTRIES.contains(name) && !name.startsWith("."))
-                        .sorted()
-                        .findFirst();
-                if (foreignName.isPresent()) {
-                    throw new UsageException("--output-directory " + outputDirectory + " already holds "
-                            + foreignName.get() + "; a backup never replaces data");
-                }
+                refuseForeignEntries(entries.map(entry -> entry.getFileName().toString()));
             }
             // A backup empties its scratch directory, and creates the lock file before that directory.
             if (Files.exists(outputDirectory.resolve(SealedFileNames.SCRATCH))
@@ -136,15 +154,32 @@ public final class BackupCommand extends BaseCommand {
         }
     }
 
-    private BackupManifest copyCluster() throws IOException {
+    private void refuseForeignEntries(Stream<String> names) {
+        Optional<String> foreignName = names.filter(name -> !OWN_ENTRIES.contains(name) && !name.startsWith("."))
+                .sorted()
+                .findFirst();
+        if (foreignName.isPresent()) {
+            throw new UsageException("--output-directory " + output + " already holds " + foreignName.get()
+                    + "; a backup never replaces data");
+        }
+    }
+
+    private BackupManifest copyClusterAfterPrevious(Path outputDirectory) throws IOException {
         if (archiveDirectory != null) {
             throw new UsageException("--archive-directory needs --data-directory");
         }
-        PreviousBackup previous = null;
-        if (previousDirectory != null) {
-            BackupManifest.readFrom(previousDirectory);
-            previous = new PreviousBackup(previousDirectory);
+        if (previous == null) {
+            return copyCluster(outputDirectory, null);
         }
+        return runIn(previous, source -> {
+            source.downloadFiles();
+            BackupManifest.readFrom(source.getPath());
+            return copyCluster(outputDirectory, new PreviousBackup(source.getPath()));
+        });
+    }
+
+    private BackupManifest copyCluster(Path outputDirectory, @Nullable PreviousBackup previousBackup)
+            throws IOException {
         ClusterConfig config = clientOptions.loadConfig();
         Backup.refuseIfSharded(!config.getShards().isEmpty());
         ClientSettings settings = clientOptions.createSettings(config);
@@ -163,8 +198,8 @@ public final class BackupCommand extends BaseCommand {
                 throw new CommandFailedException(
                         "cannot log a checkpoint: " + checkpoint.reason().getDescription());
             }
-            if (previous != null) {
-                previous.linkFiles(outputDirectory);
+            if (previousBackup != null) {
+                previousBackup.linkFiles(outputDirectory);
             }
             for (int count = 0; count < MAX_DOWNLOAD_COUNT; count++) {
                 Backup backup = downloadBackup(client, learnerIds, directory, checkpoint.position());
@@ -195,8 +230,8 @@ public final class BackupCommand extends BaseCommand {
         return new Backup(directory, download.downloadFiles().join(), this::printMessage);
     }
 
-    private BackupManifest copyDisk(Path disk) {
-        if (previousDirectory != null) {
+    private BackupManifest copyDisk(Path disk, Path outputDirectory) {
+        if (previous != null) {
             throw new UsageException("--previous cannot be combined with --data-directory");
         }
         if (clientOptions.hasHistoryFile()) {

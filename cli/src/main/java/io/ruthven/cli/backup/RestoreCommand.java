@@ -5,9 +5,12 @@ import io.ruthven.cli.framework.ClientOptions;
 import io.ruthven.cli.framework.CommandFailedException;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
+import io.ruthven.cli.framework.Location;
+import io.ruthven.cli.framework.S3Options;
 import io.ruthven.cli.framework.UsageException;
 import io.ruthven.cli.local.LocalCluster;
 import io.ruthven.cli.local.LocalClusterSettings;
+import io.ruthven.cli.storage.WorkingDirectory;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.protocol.ClusterIds;
 import io.ruthven.server.settings.ReplicaSettings;
@@ -18,6 +21,7 @@ import io.ruthven.storage.log.LogReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -27,6 +31,7 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -41,8 +46,8 @@ public final class RestoreCommand extends BaseCommand {
     /** An empty directory that exists while a restore is incomplete, and lets the next one replace its files. */
     static final String MARKER_NAME = "restore.pending";
 
-    @Parameters(paramLabel = "BACKUP", description = "The output directory of 'ruthven backup'.")
-    private Path backupDirectory;
+    @Parameters(paramLabel = "BACKUP", description = "The output directory or S3 URL of 'ruthven backup'.")
+    private Location backupLocation;
 
     @Option(names = "--directory", paramLabel = "DIR", description = "Create a cluster for 'ruthven local start'.")
     private @Nullable Path localDirectory;
@@ -65,6 +70,15 @@ public final class RestoreCommand extends BaseCommand {
             description = "On every machine but the first: the new cluster ID that the first printed.")
     private @Nullable UUID givenClusterId;
 
+    @Option(
+            names = "--timeout",
+            paramLabel = "DURATION",
+            description = "The longest wait for S3 without progress (default: 30s).")
+    private Duration timeout = Duration.ofSeconds(30);
+
+    @Mixin
+    private S3Options s3Options;
+
     /** The voters of the new cluster, the data directories of those on this machine, and its archive. */
     private record Targets(
             List<Integer> voterIds,
@@ -73,8 +87,10 @@ public final class RestoreCommand extends BaseCommand {
 
     @Override
     protected ExitStatus runCommand() throws IOException {
-        BackupManifest manifest = BackupManifest.readFrom(backupDirectory);
-        UUID clusterId = resolveClusterId(manifest);
+        return WorkingDirectory.runJob(backupLocation, s3Options, timeout, this::printMessage, this::restoreBackup);
+    }
+
+    private ExitStatus restoreBackup(WorkingDirectory workingDirectory) throws IOException {
         LocalClusterSettings localSettings = LocalClusterSettings.DEFAULT.withReplicaCount(replicaCount);
         Targets targets = resolveTargets();
         Path root = Objects.requireNonNull(localDirectory != null ? localDirectory : dataDirectory);
@@ -85,6 +101,10 @@ public final class RestoreCommand extends BaseCommand {
                 || targets.directories.values().stream().anyMatch(RestoreCommand::hasLogEntries)) {
             requireEmpty(root);
         }
+        workingDirectory.downloadFiles();
+        Path backupDirectory = workingDirectory.getPath();
+        BackupManifest manifest = BackupManifest.readFrom(backupDirectory);
+        UUID clusterId = resolveClusterId(manifest);
         try (DataDirectory source = DiskDirectory.openReadOnly(backupDirectory)) {
             Backup backup = new Backup(source, manifest.summary().position(), this::printMessage);
             backup.verifyFiles();

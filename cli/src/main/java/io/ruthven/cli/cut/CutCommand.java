@@ -2,7 +2,7 @@ package io.ruthven.cli.cut;
 
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.UsageException;
-import io.ruthven.protocol.EpochMicros;
+import io.ruthven.export.CutDescription;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutFile;
@@ -15,7 +15,7 @@ import picocli.CommandLine.Command;
 /** {@code ruthven cut}. */
 @Command(
         name = "cut",
-        description = "Create, download, verify and export cuts.",
+        description = "Create, download, verify, export and publish cuts.",
         subcommands = {
             OnlineCutCommands.Create.class,
             OnlineCutCommands.Get.class,
@@ -24,6 +24,7 @@ import picocli.CommandLine.Command;
             OnlineCutCommands.Retention.class,
             OfflineCutCommands.Verify.class,
             OfflineCutCommands.Export.class,
+            PublishCommand.class,
             DiffCommand.class
         })
 public final class CutCommand {
@@ -32,19 +33,22 @@ public final class CutCommand {
     }
 
     static JsonObject describeCut(Cut cut, SliceRange slices) {
-        String marksVersion = cut.getHeader().marksVersion();
+        return describeCut(CutDescription.of(cut), slices);
+    }
+
+    static JsonObject describeCut(CutDescription cut, SliceRange slices) {
         JsonObject description = new JsonObject()
-                .put("position", cut.getPosition())
-                .put("row_count", cut.getRowCount())
-                .put("checksum", cut.getChecksum())
-                .put("timestamp", EpochMicros.toInstant(cut.getHeader().timestampMicros()))
-                .put("marks_version", marksVersion.isEmpty() ? null : marksVersion)
-                .put("cluster_id", cut.getHeader().clusterId());
-        return cut.getFormatVersion() == CreateCut.FORMAT_VERSION
+                .put("position", cut.position())
+                .put("row_count", cut.rowCount())
+                .put("checksum", cut.checksum())
+                .put("timestamp", cut.timestamp())
+                .put("marks_version", cut.marksVersion())
+                .put("cluster_id", cut.clusterId());
+        return cut.cutFormat() == CreateCut.FORMAT_VERSION
                 ? description
                 : description
-                        .put("cut_format", cut.getFormatVersion())
-                        .put("slice_count", cut.getSliceCount())
+                        .put("cut_format", cut.cutFormat())
+                        .put("slice_count", cut.sliceCount())
                         .put("slices", slices.toString());
     }
 

@@ -3,12 +3,16 @@ package io.ruthven.cli.eod;
 import io.ruthven.cli.framework.ClientCommand;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
+import io.ruthven.cli.framework.Location;
+import io.ruthven.cli.framework.S3Options;
+import io.ruthven.cli.storage.WorkingDirectory;
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.eod.DirectorySync;
 import io.ruthven.eod.EndOfDayJob;
 import io.ruthven.eod.EndOfDayRequest;
 import io.ruthven.eod.JobContext;
+import io.ruthven.eod.Manifest;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +21,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code ruthven eod}. */
@@ -31,8 +36,12 @@ public final class EndOfDayCommand extends ClientCommand {
             description = "The trade date, YYYY-MM-DD. It stays open; the dates before it are closed.")
     private LocalDate tradeDate;
 
-    @Option(names = "--output-directory", required = true, paramLabel = "DIR", description = "Receives the files.")
-    private Path outputDirectory;
+    @Option(
+            names = "--output-directory",
+            required = true,
+            paramLabel = "DIR",
+            description = "A directory or an S3 URL, which receives the files.")
+    private Location output;
 
     @Option(
             names = "--marks-version",
@@ -65,8 +74,19 @@ public final class EndOfDayCommand extends ClientCommand {
             description = "Also retire the flat rows of live instruments, as at a year's end.")
     private boolean retireFlatRows;
 
+    @Mixin
+    private S3Options s3Options;
+
     @Override
     protected ExitStatus runWithClient(RuthvenClient client) throws IOException {
+        Manifest manifest = WorkingDirectory.runJob(
+                output, s3Options, getTimeout(), this::printMessage, directory -> runJob(client, directory));
+        printResult(convertObject(manifest.toMap()));
+        return ExitStatus.SUCCESS;
+    }
+
+    private Manifest runJob(RuthvenClient client, WorkingDirectory directory) throws IOException {
+        directory.downloadFiles();
         Map<EndOfDayRequest.Option, Boolean> flags = Map.of(
                 EndOfDayRequest.Option.RESTATE,
                 restate,
@@ -78,14 +98,15 @@ public final class EndOfDayCommand extends ClientCommand {
                 retireFlatRows);
         EndOfDayRequest request = new EndOfDayRequest(
                 tradeDate,
-                outputDirectory,
+                directory.getPath(),
                 marksVersion,
                 flags.keySet().stream().filter(flags::get).collect(Collectors.toSet()),
                 finishedSources);
         JobContext context = JobContext.of(
-                client, unit -> startProgress(unit)::reportCount, warning -> printMessage("ruthven: " + warning));
-        printResult(convertObject(new EndOfDayJob(context, request).run().toMap()));
-        return ExitStatus.SUCCESS;
+                client,
+                unit -> startProgress(unit)::reportCount,
+                warning -> printMessage("ruthven: " + directory.translateMessage(warning)));
+        return new EndOfDayJob(context, request, () -> directory.uploadChanges(DirectorySync.MANIFEST_NAMES)).run();
     }
 
     private static JsonObject convertObject(Map<?, ?> fields) {
