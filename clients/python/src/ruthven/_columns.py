@@ -12,9 +12,10 @@ from ruthven._arrow import wrap_values
 from ruthven._int128 import Indices, Int128Array, Words
 from ruthven._reader import EXACT
 from ruthven.errors import CorruptCutError
-from ruthven.records import Instrument
+from ruthven.records import Account, Instrument
 
 _MAX_SCALE = 18
+_MAX_ATTRIBUTE_COUNT = 16
 _FieldType = Literal["varint", "string"]
 
 
@@ -35,10 +36,9 @@ class Instruments(NamedTuple):
     quantity_scales: Indices
 
     @classmethod
-    def from_entries(cls, data: bytes, entry_count: int) -> Self:
-        reader = _ColumnReader(
-            data, entry_count, ["varint", "string", "string", "varint", "varint", "varint", "varint"]
-        )
+    def from_entries(cls, data: bytes, entry_count: int, *, has_attributes: bool = False) -> Self:
+        layout: list[_FieldType] = ["varint", "string", "string", "varint", "varint", "varint", "varint"]
+        reader = _ColumnReader(data, entry_count, layout, has_attributes=has_attributes)
         return cls(
             ids=reader.read_integers(),
             symbols=reader.read_strings(),
@@ -60,9 +60,16 @@ class Accounts(NamedTuple):
     desks: pa.Array
 
     @classmethod
-    def from_entries(cls, data: bytes, entry_count: int) -> Self:
-        reader = _ColumnReader(data, entry_count, ["varint", "string", "string"])
-        return cls(reader.read_integers(), reader.read_strings(), reader.read_strings())
+    def from_entries(cls, data: bytes, entry_count: int, *, has_attributes: bool = False) -> Self:
+        """Sorts the accounts, because those of several slices are interleaved."""
+        reader = _ColumnReader(data, entry_count, ["varint", "string", "string"], has_attributes=has_attributes)
+        ids, names, desks = reader.read_integers(), reader.read_strings(), reader.read_strings()
+        order = np.argsort(ids, kind="stable")
+        indices = wrap_values(pa.int64(), order)
+        return cls(ids[order], pc.take(names, indices), pc.take(desks, indices))
+
+    def to_list(self) -> list[Account]:
+        return list(map(Account, self.ids.tolist(), self.names.to_pylist(), self.desks.to_pylist()))
 
 
 class Marks(NamedTuple):
@@ -79,12 +86,14 @@ class Marks(NamedTuple):
 
 
 class _ColumnReader:
-    """One cursor per entry. In ``layout``, a decimal is two varints."""
+    """One cursor per entry. In ``layout``, a decimal is two varints. Attributes follow it, and are skipped."""
 
-    def __init__(self, data: bytes, entry_count: int, layout: Sequence[_FieldType]) -> None:
+    def __init__(
+        self, data: bytes, entry_count: int, layout: Sequence[_FieldType], *, has_attributes: bool = False
+    ) -> None:
         # A field that exceeds the data ends in the padding.
         self._bytes = np.frombuffer(data + bytes(2), np.uint8)
-        entry_ends = self._find_entry_ends(layout).data
+        entry_ends = self._find_entry_ends(layout, has_attributes).data
         offsets = [0]
         for _ in range(entry_count):
             offsets.append(entry_ends[offsets[-1]])
@@ -132,7 +141,7 @@ class _ColumnReader:
             raise CorruptCutError("varint exceeds 64 bits")
         return values
 
-    def _find_entry_ends(self, layout: Sequence[_FieldType]) -> Indices:
+    def _find_entry_ends(self, layout: Sequence[_FieldType], has_attributes: bool) -> Indices:
         """Returns, for every byte offset, where an entry would end if it started there."""
         last_offset = len(self._bytes) - 1
         is_final = self._bytes < 0x80
@@ -145,4 +154,15 @@ class _ColumnReader:
         ends: Indices = field_ends[layout[0]]
         for field_type in layout[1:]:
             ends = field_ends[field_type].take(ends)
+        return self._find_attribute_ends(field_ends["string"]).take(ends) if has_attributes else ends
+
+    def _find_attribute_ends(self, string_ends: Indices) -> Indices:
+        """Returns, for every byte offset, where a count and that many pairs of an index and a string would end."""
+        last_offset = len(self._bytes) - 1
+        is_count = self._bytes <= _MAX_ATTRIBUTE_COUNT
+        ends: Indices = np.where(is_count, np.arange(1, last_offset + 2), last_offset).clip(max=last_offset)
+        unfinished = np.flatnonzero(is_count)
+        for skipped_count in range(_MAX_ATTRIBUTE_COUNT):
+            unfinished = unfinished[self._bytes[unfinished] > skipped_count]
+            ends[unfinished] = string_ends.take(ends[unfinished] + 1, mode="clip")
         return ends

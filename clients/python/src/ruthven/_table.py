@@ -79,7 +79,8 @@ class TableBuilder:
         self._cash.store_sums(target, [cash])
         self._profit.store_sums(target, [rescaled_cash, Product(rows.quantities, self._unit_values, indices)])
 
-    def build_table(self) -> pa.Table:
+    def build_table(self, *, needs_sorting: bool) -> pa.Table:
+        """``needs_sorting`` merges runs of rows that are each in key order and share no account."""
         instruments = wrap_values(pa.int32(), self._instrument_indices)
         accounts = wrap_values(pa.int32(), self._account_indices)
         by_instrument = [self._instruments.symbols, self._instruments.currencies, self._marks, self._multipliers]
@@ -102,6 +103,10 @@ class TableBuilder:
             "desk": desks,
             "multiplier": multipliers,
         }
+        if needs_sorting:
+            order = wrap_values(pa.int64(), np.argsort(self._account_ids, kind="stable"))
+            sort_tasks = {name: start_task(pc.take, column, order) for name, column in columns.items()}
+            columns = {name: task.result() for name, task in sort_tasks.items()}
         return pa.Table.from_arrays(list(columns.values()), list(columns))
 
 

@@ -29,7 +29,7 @@ class PositionRow(NamedTuple):
 
 
 class Positions(NamedTuple):
-    """The ``rows`` of one account at the log position ``position``."""
+    """The ``rows`` of one read, at the log position ``position``."""
 
     position: int
     rows: list[PositionRow]
@@ -96,11 +96,14 @@ class Client:
         marks_version: str | None = None,
         at_position: int | None = None,
         at_time: datetime | None = None,
+        slices: range | None = None,
     ) -> Cut:
         """Takes, downloads and verifies a cut. A repeated ``request_id`` returns the same cut.
 
         ``at_position``, or an ``at_time`` with a time zone, selects a past state with the marks that were live then.
+        Workers that divide a cut use one ``request_id``, and each downloads its own ``slices``.
         """
+        _format_slices(slices)
         body = {"request_id": request_id or str(uuid4()), "marks_version": marks_version or ""}
         if at_position is not None:
             body["at_position"] = str(at_position)
@@ -108,20 +111,26 @@ class Client:
             body["at_time"] = at_time.isoformat()
         with self._lock:
             created = self._request_json("/v1/cuts", {}, body)
-            return self.get_cut(created["position"], checksum=created["checksum"])
+            return self.get_cut(created["position"], checksum=created["checksum"], slices=slices)
 
-    def get_cut(self, position: int, *, checksum: str | None = None) -> Cut:
-        """Downloads and verifies the retained cut at ``position``, which must have ``checksum`` if that is given."""
+    def get_cut(self, position: int, *, checksum: str | None = None, slices: range | None = None) -> Cut:
+        """Downloads and verifies the retained cut at ``position``, which must have ``checksum`` if that is given.
+
+        With ``slices``, such as ``range(0, 64)``, it has only their accounts and rows.
+        """
 
         def verify_cut(response: Response) -> Cut:
             cut = Cut(response.body)
             if cut.position != position or checksum not in (None, cut.checksum):
                 raise CorruptCutError(f"expected position {position} and checksum {checksum}, received {cut}")
+            if cut.slices != (expected_slices := slices or range(cut.slice_count)):
+                raise CorruptCutError(f"expected the slices of {expected_slices}, received those of {cut.slices}")
             self._extend_history(*_parse_history_token(response.headers.get("Ruthven-History-Token", "")))
             return cut
 
         with self._lock:
-            return self._bulk.send_request(self._format_url(f"/v1/cuts/{position:d}", {}), None, verify_cut)
+            url = self._format_url(f"/v1/cuts/{position:d}", {"slices": _format_slices(slices)})
+            return self._bulk.send_request(url, None, verify_cut)
 
     def is_cut_retained(self, cut: Cut) -> bool:
         """Returns whether the log records the checksum of ``cut`` at its position."""
@@ -216,6 +225,12 @@ def _format_row_filter(account_id: int | str | None, instrument_id: int | str | 
         "account_name" if isinstance(account_id, str) else "account_id": account_id,
         "symbol" if isinstance(instrument_id, str) else "instrument_id": instrument_id,
     }
+
+
+def _format_slices(slices: range | None) -> str | None:
+    if slices is not None and (not slices or slices.step != 1 or slices.start < 0):
+        raise ValueError(f"slices={slices} must be a non-empty range of consecutive slices from 0 upwards")
+    return None if slices is None else f"{slices.start}-{slices.stop - 1}"
 
 
 def _parse_history_token(token: str) -> tuple[str, int, int]:

@@ -91,6 +91,7 @@ class LiveBook:
 
 
 def _convert_cut(cut: Cut) -> pa.Table:
+    cut.require_all_slices("a live book")
     types = (CHANGE_SCHEMA.field(name).type for name in _CHANGE_COLUMNS)
     return cut.to_table().select(_ROW_COLUMNS).cast(pa.schema(zip(_ROW_COLUMNS, types, strict=False)))
 

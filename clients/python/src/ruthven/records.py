@@ -45,10 +45,6 @@ class Account(NamedTuple):
     name: str
     desk: str
 
-    @classmethod
-    def from_reader(cls, reader: Reader) -> Self:
-        return cls(reader.read_varint(), reader.read_string(), reader.read_string())
-
 
 class ExchangeRate(NamedTuple):
     """``rate`` is in units of ``to_currency`` per unit of ``from_currency``."""

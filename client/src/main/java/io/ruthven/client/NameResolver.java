@@ -16,7 +16,7 @@ import java.util.function.Function;
 /**
  * Finds the IDs of account names and symbols. A name matches exactly or, failing that, in another letter case (see {@link Symbols}). An unknown
  * name fails with {@link ErrorCode#NOT_FOUND}, and one of several entries with {@link ErrorCode#FAILED_PRECONDITION}.
- * Each call makes a replica scan the table, so a frequent reader keeps the ID.
+ * Each call needs a majority of the voters, so a frequent reader keeps the ID.
  */
 public final class NameResolver {
     private final RuthvenClient client;
@@ -48,14 +48,15 @@ public final class NameResolver {
         return selectInstruments(List.of(), true);
     }
 
-    // The answers are filtered again, because a replica of protocol version 1 sends the whole table.
-    private CompletableFuture<List<Account>> selectAccounts(List<String> keys, boolean includesNumericNames) {
+    /** Lists the accounts that a {@link ReferenceFilter} with these arguments selects. */
+    public CompletableFuture<List<Account>> selectAccounts(List<String> keys, boolean includesNumericNames) {
         ReferenceFilter filter = new ReferenceFilter(Query.Table.ACCOUNTS, keys, includesNumericNames);
         return client.query(new Query.Lookup(filter))
                 .thenApply(answer -> filter.selectAccounts(new ByteReader(answer.value()).readList(Account::decode)));
     }
 
-    private CompletableFuture<List<Instrument>> selectInstruments(List<String> keys, boolean includesNumericNames) {
+    /** Does the same for instruments. */
+    public CompletableFuture<List<Instrument>> selectInstruments(List<String> keys, boolean includesNumericNames) {
         ReferenceFilter filter = new ReferenceFilter(Query.Table.INSTRUMENTS, keys, includesNumericNames);
         return client.query(new Query.Lookup(filter))
                 .thenApply(answer ->

@@ -126,7 +126,6 @@ final class QuerySender {
     }
 
     CompletableFuture<Versioned<byte[]>> startQuery(Query query, Watermark minimum) {
-        validateQuery(query);
         PendingQuery pending = new PendingQuery(query, minimum, clock.getMonotonicNs());
         unanswered.add(pending);
         avoidLeader();
@@ -135,7 +134,7 @@ final class QuerySender {
     }
 
     /** A replica answers a malformed frame by closing the connection, which the other calls share. */
-    private static void validateQuery(Query query) {
+    static void validateQuery(Query query) {
         ByteWriter frame = new ByteWriter();
         try {
             new Frame(1, new Request.Read(new ReadBarrier(Watermark.NONE, false), query)).encode(frame);

@@ -1,5 +1,7 @@
 package io.ruthven.client;
 
+import io.ruthven.client.read.ReadStream;
+import io.ruthven.client.read.NamedRow;
 import static io.ruthven.client.ClusterSessions.createHistory;
 
 import io.ruthven.client.config.ClusterConfig;
@@ -63,6 +65,7 @@ public final class RuthvenClient implements AutoCloseable {
     private final CommandSender commands;
     private final QuerySender queries;
     private final PendingCalls calls;
+    private final PositionReads reads;
     private final BulkConnector bulkConnector;
     private final ClusterAdministration administration;
     private final CompletableFuture<Boolean> shutdown = new CompletableFuture<>();
@@ -96,6 +99,7 @@ public final class RuthvenClient implements AutoCloseable {
         bulkConnector = new BulkConnector(platform, config, sessions.getHistory());
         commands = new CommandSender(platform, loop, sessions, settings);
         queries = new QuerySender(platform, sessions, settings);
+        reads = new PositionReads(platform, loop, config, settings, bulkConnector, calls, queries, commands.getQueue());
         administration = new ClusterAdministration(
                 platform, loop, sessions, settings.timeout().toNanos());
         loop.execute(this::checkTimeouts);
@@ -278,8 +282,7 @@ public final class RuthvenClient implements AutoCloseable {
                 bytes -> PositionRow.decodeAll(accountId, bytes));
     }
 
-    /** Lists the retained cuts. */
-    /** Reads the rows of a desk, of an instrument or of both, at {@code minPosition} or later. Needs the reader role. */
+    /** Reads up to 500,000 rows of a desk, of an instrument or of both, at {@code minPosition} or later. Needs the reader role. */
     public CompletableFuture<Versioned<List<PositionRow>>> readPositions(Query.Rows filter, long minPosition) {
         if (filter.instrumentId() < 0) {
             return failAsUndefined("instrument " + filter.instrumentId());
@@ -287,6 +290,19 @@ public final class RuthvenClient implements AutoCloseable {
         return runQuery(filter, minPosition, PositionRow::decodeAll);
     }
 
+    /** Like {@link #readPositions(Query.Rows, long)}, for any number of rows and with their names. Close the stream. */
+    public CompletableFuture<ReadStream<NamedRow>> openPositions(Query.Rows filter, long minPosition) {
+        return filter.instrumentId() < 0
+                ? failAsUndefined("instrument " + filter.instrumentId())
+                : reads.openPositions(filter, minPosition);
+    }
+
+    /** Reads all accounts in batches. Needs the reader role on an unsharded cluster. Close the stream. */
+    public CompletableFuture<ReadStream<Account>> openAccounts() {
+        return reads.openAccounts();
+    }
+
+    /** Lists the retained cuts. */
     public CompletableFuture<Versioned<List<CutInfo>>> listCuts() {
         return readTable(Query.Table.CUTS, CutInfo::decode);
     }
@@ -336,7 +352,7 @@ public final class RuthvenClient implements AutoCloseable {
         return runQuery(Query.Table.SUMMARY, 0, bytes -> LedgerSummary.decode(new ByteReader(bytes)));
     }
 
-    /** Returns which shard servers hold each slice, or {@link SliceMap#UNSHARDED}. Not allowed for a gateway. */
+    /** Returns which shard servers hold each slice, or {@link SliceMap#UNSHARDED}. */
     public CompletableFuture<Versioned<SliceMap>> getSliceMap() {
         return query(new Query.SliceMap()).handle((answer, error) -> {
             if (answer != null) {
@@ -442,6 +458,11 @@ public final class RuthvenClient implements AutoCloseable {
         commands.stopAtFirstTimeout();
     }
 
+    /** Internal: returns the route of position reads. */
+    public PositionReads getPositionReads() {
+        return reads;
+    }
+
     /** Internal: returns what the download clients share. */
     public BulkConnector getBulkConnector() {
         return bulkConnector;
@@ -502,8 +523,7 @@ public final class RuthvenClient implements AutoCloseable {
     }
 
     private <T> CompletableFuture<Versioned<T>> runQuery(Query query, long minPosition, Function<byte[], T> decoder) {
-        return calls.startCall(() -> queries.startQuery(query, new Watermark(minPosition, 0))
-                .thenApply(answer -> new Versioned<>(answer.position(), decoder.apply(answer.value()))));
+        return reads.runQuery(query, minPosition, decoder);
     }
 
     private void onSessionsChanged() {
@@ -537,6 +557,7 @@ public final class RuthvenClient implements AutoCloseable {
         commands.close();
         bulkConnector.close();
         calls.failAll();
+        reads.close();
         sessions.close();
         if (ownsPlatform) {
             platform.close();

@@ -1,5 +1,11 @@
 package io.ruthven.http;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import io.ruthven.client.read.ReadStream;
+import io.ruthven.client.read.NamedRow;
+import io.ruthven.client.read.ClusterReader;
+import io.ruthven.client.RuthvenClient;
 import io.ruthven.csv.json.JsonFields;
 import io.ruthven.http.transport.Exchange;
 import io.ruthven.protocol.command.CommandType;
@@ -47,6 +53,7 @@ final class ApiCall implements AutoCloseable {
     private final URI uri;
     private final RequestBudget.Reservation reservation;
     private final ReplicaProcess process;
+    private final ClusterRelay relay;
     private final Principal principal;
     private final Map<String, String> parameters;
     private final ReplicaStatus status;
@@ -56,10 +63,12 @@ final class ApiCall implements AutoCloseable {
             Exchange exchange,
             Set<String> parameterNames,
             ReplicaProcess process,
+            ClusterRelay relay,
             Principal principal,
             RequestBudget.Reservation reservation) {
         this.exchange = exchange;
         this.process = process;
+        this.relay = relay;
         this.principal = principal;
         this.reservation = reservation;
         uri = exchange.parseUri();
@@ -129,9 +138,36 @@ final class ApiCall implements AutoCloseable {
     /** Always obtains a read index: requests share no history, and curl must see its own writes too. */
     Response.Answer runQuery(Query query) {
         Request read = new Request.Read(new ReadBarrier(getWatermark(), true), query);
-        Response.Answer answer = openSession(Purpose.SESSION).call(read, Response.Answer.class);
+        Response.Answer answer = relay.isSharded() && ClusterReader.isShardQuery(query)
+                ? relayQuery(query, client -> client.getPositionReads()
+                        .runQuery(query)
+                        .thenApply(relayed -> new Response.Answer(relayed.watermark(), true, relayed.bytes())))
+                : openSession(Purpose.SESSION).call(read, Response.Answer.class);
         reservation.reserveMemory(MEMORY_PER_ANSWER_BYTE * answer.fragment().length);
         return answer;
+    }
+
+    /** Has the guarantees of {@link #runQuery}. */
+    ReadStream<NamedRow> openRows(Query.Rows filter) {
+        return relay.isSharded()
+                ? relayQuery(filter, client -> client.openPositions(filter, 0))
+                : LocalPages.openRows(this, filter);
+    }
+
+    /** Runs {@code operation} if the principal may send {@code query}, at or after this replica's read index. */
+    private <T> T relayQuery(Query query, Function<RuthvenClient, CompletableFuture<T>> operation) {
+        if (!AccessRules.allowsRequest(principal, new Request.Read(new ReadBarrier(Watermark.NONE, false), query))) {
+            throw createForbidden();
+        }
+        return LocalSession.awaitResult(relay.startCall(runQuery(new Query.Empty()).watermark(), operation));
+    }
+
+    ClusterRelay getRelay() {
+        return relay;
+    }
+
+    void reserveMemory(long byteCount) {
+        reservation.reserveMemory(byteCount);
     }
 
     /** Checks the request's watermark and returns the applied one. Unlike a query, it needs no majority. */
@@ -169,9 +205,7 @@ final class ApiCall implements AutoCloseable {
 
     void requireCategory(CommandType.Category category) {
         if (!AccessRules.allowsCategory(principal.role(), category)) {
-            throw new ApiException(
-                    ErrorCode.FORBIDDEN,
-                    "role " + principal.role() + " of principal " + principal.name() + " does not allow this request");
+            throw createForbidden();
         }
         if (category != CommandType.Category.CUT
                 && !process.getConfig().getReplicaIds().contains(status.replicaId())) {
@@ -179,6 +213,12 @@ final class ApiCall implements AutoCloseable {
                     ErrorCode.NOT_LEADER,
                     "replica " + status.replicaId() + " is a learner; send this request to a voter"));
         }
+    }
+
+    private ApiException createForbidden() {
+        return new ApiException(
+                ErrorCode.FORBIDDEN,
+                "role " + principal.role() + " of principal " + principal.name() + " does not allow this request");
     }
 
     void setHeader(String name, String value) {
@@ -189,9 +229,9 @@ final class ApiCall implements AutoCloseable {
         sendBytes(JSON, Json.formatValue(body));
     }
 
-    /** Formats {@code body} twice, first for its length, so that its text is never in memory as a whole. */
+    /** Sends {@code body} in chunks, so that it is never in memory as a whole. A failure aborts the response. */
     void streamJson(Object body) throws IOException {
-        OutputStream output = new BufferedOutputStream(startResponse(JSON, Json.countBytes(body)), STREAM_BUFFER_BYTES);
+        OutputStream output = new BufferedOutputStream(startResponse(JSON, Exchange.UNKNOWN_LENGTH), STREAM_BUFFER_BYTES);
         Json.writeValue(output, body);
         output.close();
     }

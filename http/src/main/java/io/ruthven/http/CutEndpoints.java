@@ -1,5 +1,8 @@
 package io.ruthven.http;
 
+import org.jspecify.annotations.Nullable;
+import io.ruthven.protocol.slice.SliceRange;
+import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.client.HistoryToken;
 import io.ruthven.csv.json.JsonFields;
 import io.ruthven.protocol.ByteReader;
@@ -32,11 +35,14 @@ import java.util.stream.Stream;
 
 /** Cut creation, listing and download. */
 final class CutEndpoints {
+    static final String MEDIA_TYPE = "application/octet-stream";
+
     private static final int MAX_BODY_BYTES = 4096;
     private static final int MAX_CONCURRENT_DOWNLOADS = 32;
 
+    /** {@code byteCount} is null in format 2, whose length only its pieces tell. */
     record CreatedBody(
-            UUID clusterId, long position, String requestId, long rowCount, String checksum, long byteCount) {}
+            UUID clusterId, long position, String requestId, long rowCount, String checksum, @Nullable Long byteCount) {}
 
     record ListBody(UUID clusterId, long position, long term, long retainedCount, List<CutBody> cuts) {}
 
@@ -76,15 +82,22 @@ final class CutEndpoints {
                     ErrorCode.FAILED_PRECONDITION,
                     "cut request " + requestId + ": " + result.reason().getDescription());
         }
-        CutManifest manifest = fetchManifest(call, result.position());
         call.setHeader("Ruthven-Leader-Id", Integer.toString(call.getStatus().leaderId()));
-        call.sendJson(new CreatedBody(
-                call.getClusterId(),
-                result.position(),
-                requestId,
-                manifest.getRowCount(),
-                manifest.getChecksum(),
-                manifest.getFileLength()));
+        long position = result.position();
+        CutManifest manifest = findManifest(call, position);
+        if (manifest == null) {
+            CutRoot root = fetchRoot(call, position);
+            call.sendJson(new CreatedBody(
+                    call.getClusterId(), position, requestId, root.getRowCount(), root.computeChecksum(), null));
+        } else {
+            call.sendJson(new CreatedBody(
+                    call.getClusterId(),
+                    position,
+                    requestId,
+                    manifest.getRowCount(),
+                    manifest.getChecksum(),
+                    manifest.getFileLength()));
+        }
     }
 
     private static Command createCommand(ApiCall call, JsonFields body, String requestId) {
@@ -102,7 +115,7 @@ final class CutEndpoints {
             }
             return position.isPresent()
                     ? new CreatePastCut(requestId, Long.parseLong(position.get()))
-                    : new CreateCut(requestId, marksVersion.orElse(""));
+                    : new CreateCut(requestId, marksVersion.orElse(""), call.getRelay().isSharded() ? CutRoot.FORMAT_VERSION : CreateCut.FORMAT_VERSION);
         } catch (NumberFormatException e) {
             throw body.createError("at_position '" + position.orElse("") + "' is not an integer");
         } catch (IllegalArgumentException e) {
@@ -141,14 +154,16 @@ final class CutEndpoints {
             // The first check names a rollback that removed the cut. The second returns a watermark that covers the
             // cut.
             call.verifyHistory();
-            CutManifest manifest = fetchManifest(call, position);
-            Watermark watermark = call.verifyHistory();
-            call.setHeader(
-                    "Ruthven-History-Token",
-                    new HistoryToken(call.getClusterId(), watermark.position(), watermark.term()).toString());
-            call.setHeader("ETag", '"' + manifest.getChecksum() + '"');
-            call.setHeader("Content-Disposition", "attachment; filename=" + position + ".cut");
-            OutputStream output = call.startResponse("application/octet-stream", manifest.getFileLength());
+            CutManifest manifest = findManifest(call, position);
+            if (manifest == null) {
+                CutRoot root = fetchRoot(call, position);
+                SliceRange slices = parseSlices(call, root.slices().size());
+                new RelayedCut(call, root, slices, describeDownload(call, position, root.computeChecksum())).sendCut();
+                return;
+            }
+            parseSlices(call, 1);
+            describeDownload(call, position, manifest.getChecksum());
+            OutputStream output = call.startResponse(MEDIA_TYPE, manifest.getFileLength());
             output.write(manifest.getBytes());
             for (int index = 0; index < manifest.getPartCount(); index++) {
                 output.write(fetchBytes(call, new Request.GetCutPart(position, index)));
@@ -159,9 +174,47 @@ final class CutEndpoints {
         }
     }
 
-    private static CutManifest fetchManifest(ApiCall call, long position) {
-        byte[] bytes = fetchBytes(call, new Request.GetCutManifest(position));
-        return CutManifest.decode(bytes, 0, bytes.length);
+    /** Sets the response headers, and returns a watermark that covers the cut. */
+    private static Watermark describeDownload(ApiCall call, long position, String checksum) {
+        Watermark watermark = call.verifyHistory();
+        call.setHeader(
+                "Ruthven-History-Token",
+                new HistoryToken(call.getClusterId(), watermark.position(), watermark.term()).toString());
+        call.setHeader("ETag", '"' + checksum + '"');
+        call.setHeader("Content-Disposition", "attachment; filename=" + position + ".cut");
+        return watermark;
+    }
+
+    private static SliceRange parseSlices(ApiCall call, int sliceCount) {
+        SliceRange all = SliceRange.ofAll(sliceCount);
+        try {
+            SliceRange slices = call.findParameter("slices").map(SliceRange::parse).orElse(all);
+            if (slices.last() >= sliceCount) {
+                throw new ApiException(
+                        ErrorCode.NOT_FOUND, "slices " + slices + " do not exist; the cut has slices " + all);
+            }
+            return slices;
+        } catch (IllegalArgumentException e) {
+            throw ApiException.ofBadRequest("parameter slices: " + e.getMessage());
+        }
+    }
+
+    /** Returns null if the cut has format 2. */
+    private static @Nullable CutManifest findManifest(ApiCall call, long position) {
+        try {
+            byte[] bytes = fetchBytes(call, new Request.GetCutManifest(position));
+            return CutManifest.decode(bytes, 0, bytes.length);
+        } catch (ApiException e) {
+            if (e.toBody().error().equals(ErrorCode.FAILED_PRECONDITION.getLabel())) {
+                return null;
+            }
+            throw e;
+        }
+    }
+
+    private static CutRoot fetchRoot(ApiCall call, long position) {
+        byte[] bytes = fetchBytes(call, new Request.GetCutRoot(position));
+        return CutRoot.fromChecksummedBytes(bytes, 0, bytes.length);
     }
 
     private static byte[] fetchBytes(ApiCall call, Request request) {

@@ -23,14 +23,16 @@ public final class HttpService implements AutoCloseable {
     private final ScheduledExecutorService sampler =
             Executors.newSingleThreadScheduledExecutor(createThreadFactory("metrics"));
     private final StatusEndpoints status;
+    private final ClusterRelay relay;
 
     @SuppressWarnings("FutureReturnValueIgnored") // Sampling ends with its executor.
     private HttpService(InetSocketAddress address, ReplicaProcess process, ReplicaMetrics metrics, Path dataDirectory)
             throws IOException {
         ClusterConfig config = process.getConfig();
         status = new StatusEndpoints(config, metrics);
+        relay = new ClusterRelay(config);
         CutEndpoints cuts = new CutEndpoints();
-        Router router = new Router(process, requestThreads)
+        Router router = new Router(process, relay, requestThreads)
                 .addResource("/", "index.html", "text/html")
                 .addResource("/page.css", "page.css", "text/css")
                 .addResource("/page.js", "page.js", "text/javascript")
@@ -76,7 +78,7 @@ public final class HttpService implements AutoCloseable {
                 .addRoute(
                         "GET", "/v1/cuts", CutEndpoints::listCuts, "limit", "max_position", "min_position", "min_term")
                 .addRoute("POST", "/v1/cuts", CutEndpoints::createCut, "min_position", "min_term")
-                .addRoute("GET", "/v1/cuts/{position}", cuts::downloadCut, "min_position", "min_term");
+                .addRoute("GET", "/v1/cuts/{position}", cuts::downloadCut, "slices", "min_position", "min_term");
         server = bindServer(address, config.getTlsCredentials(), router);
         sampler.scheduleWithFixedDelay(
                 () -> metrics.recordSample(
@@ -101,6 +103,7 @@ public final class HttpService implements AutoCloseable {
         sampler.shutdownNow();
         requestThreads.shutdownNow();
         status.close();
+        relay.close();
     }
 
     private static HttpServer bindServer(InetSocketAddress address, @Nullable TlsCredentials tls, Router router)

@@ -1,5 +1,6 @@
 package io.ruthven.http;
 
+import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.csv.json.JsonFields;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -36,25 +37,10 @@ final class Json {
             if (e.getCause() instanceof IOException cause) {
                 throw cause;
             }
+            if (e.getCause() instanceof RequestFailedException cause) {
+                throw cause;
+            }
             throw e;
         }
-    }
-
-    static long countBytes(Object value) throws IOException {
-        var counter = new OutputStream() {
-            long byteCount;
-
-            @Override
-            public void write(int byteValue) {
-                byteCount++;
-            }
-
-            @Override
-            public void write(byte[] bytes, int offset, int length) {
-                byteCount += length;
-            }
-        };
-        writeValue(counter, value);
-        return counter.byteCount;
     }
 }

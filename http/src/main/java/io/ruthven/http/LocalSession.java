@@ -1,5 +1,6 @@
 package io.ruthven.http;
 
+import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.handshake.HandshakeMessage;
@@ -50,6 +51,9 @@ final class LocalSession implements AutoCloseable {
         try {
             return future.get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
         } catch (ExecutionException e) {
+            if (e.getCause() instanceof RequestFailedException failure) {
+                throw new ApiException(failure.getCode(), String.valueOf(failure.getMessage()));
+            }
             throw new ApiException(
                     ErrorCode.UNAVAILABLE,
                     String.valueOf(Objects.requireNonNullElse(e.getCause(), e).getMessage()));

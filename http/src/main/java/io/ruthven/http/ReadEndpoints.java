@@ -1,5 +1,9 @@
 package io.ruthven.http;
 
+import java.util.Iterator;
+import java.util.stream.Stream;
+import io.ruthven.client.read.ReadStream;
+import io.ruthven.client.read.NamedRow;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.command.Account;
@@ -10,7 +14,6 @@ import io.ruthven.protocol.number.Decimals;
 import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.Response;
-import io.ruthven.protocol.wire.RowNames;
 import io.ruthven.protocol.wire.Watermark;
 import java.io.IOException;
 import java.time.Instant;
@@ -21,15 +24,28 @@ import org.jspecify.annotations.Nullable;
 
 /** Positions and source statistics. */
 final class ReadEndpoints {
-    record PositionsBody(UUID clusterId, long position, long term, Iterable<?> rows) {}
+    /** A full batch has about 3,000 rows, and the stream behind it up to 8 MB of pages. */
+    private static final long MEMORY_PER_FIRST_ROW = 2048;
+
+    record PositionsBody(UUID clusterId, long position, long term, Iterator<?> rows) {}
 
     record NamedRowBody(
             int accountId,
             int instrumentId,
             String quantity,
             String cash,
-            @Nullable String accountName,
-            @Nullable String symbol) {}
+            String accountName,
+            @Nullable String symbol) {
+        NamedRowBody(NamedRow named) {
+            this(
+                    named.row().accountId(),
+                    named.row().instrumentId(),
+                    Decimals.formatDecimal(named.row().quantity()),
+                    Decimals.formatDecimal(named.row().cash()),
+                    named.accountName(),
+                    named.symbol());
+        }
+    }
 
     record RowBody(int accountId, int instrumentId, String quantity, String cash) {
         RowBody(PositionRow row) {
@@ -68,41 +84,32 @@ final class ReadEndpoints {
             throw ApiException.ofBadRequest(
                     "expected account_id, account_name or desk, or instrument_id or symbol, or one of each");
         }
-        sendPositions(call, accountId, desk, instrumentId);
-    }
-
-    private static void sendPositions(ApiCall call, int accountId, String desk, int instrumentId) throws IOException {
-        Response.Answer answer = call.runQuery(
-                accountId == 0 ? new Query.Rows(desk, instrumentId) : new Query.Positions(accountId, instrumentId));
-        Iterable<?> rows = accountId == 0
-                ? describeNamedRows(call, PositionRow.decodeAll(answer.fragment()))
-                : PositionRow.decodeAll(accountId, answer.fragment()).stream()
-                        .map(RowBody::new)
-                        .toList();
-        Watermark watermark = answer.watermark();
-        PositionsBody body = new PositionsBody(call.getClusterId(), watermark.position(), watermark.term(), rows);
         if (accountId == 0) {
-            // Each row repeats its names, so the text can be many times the memory that the queries reserved.
-            call.streamJson(body);
+            sendNamedRows(call, new Query.Rows(desk, instrumentId));
         } else {
-            call.sendJson(body);
+            Response.Answer answer = call.runQuery(new Query.Positions(accountId, instrumentId));
+            List<RowBody> rows = PositionRow.decodeAll(accountId, answer.fragment()).stream()
+                    .map(RowBody::new)
+                    .toList();
+            call.sendJson(createBody(call, answer.watermark(), rows.iterator()));
         }
     }
 
-    private static Iterable<NamedRowBody> describeNamedRows(ApiCall call, List<PositionRow> rows) {
-        RowNames names = RowNames.of(
-                new ByteReader(call.runQuery(Query.Table.ACCOUNTS).fragment()).readList(Account::decode),
-                new ByteReader(call.runQuery(Query.Table.INSTRUMENTS).fragment()).readList(Instrument::decode));
-        return () -> rows.stream()
-                .map(RowBody::new)
-                .map(row -> new NamedRowBody(
-                        row.accountId,
-                        row.instrumentId,
-                        row.quantity,
-                        row.cash,
-                        names.accountNames().get(row.accountId),
-                        names.symbols().get(row.instrumentId)))
-                .iterator();
+    private static void sendNamedRows(ApiCall call, Query.Rows filter) throws IOException {
+        try (ReadStream<NamedRow> stream = call.openRows(filter)) {
+            // A failure before the first batch still has a status code.
+            List<NamedRow> firstBatch = LocalSession.awaitResult(stream.readBatch());
+            call.reserveMemory(MEMORY_PER_FIRST_ROW * firstBatch.size());
+            Iterator<NamedRowBody> rows = Stream.concat(Stream.of(firstBatch), stream.streamBatches())
+                    .flatMap(List::stream)
+                    .map(NamedRowBody::new)
+                    .iterator();
+            call.streamJson(createBody(call, stream.getWatermark(), rows));
+        }
+    }
+
+    private static PositionsBody createBody(ApiCall call, Watermark watermark, Iterator<?> rows) {
+        return new PositionsBody(call.getClusterId(), watermark.position(), watermark.term(), rows);
     }
 
     static void getSources(ApiCall call) throws IOException {

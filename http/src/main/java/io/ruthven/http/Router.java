@@ -1,5 +1,6 @@
 package io.ruthven.http;
 
+import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.csv.json.JsonInputException;
 import io.ruthven.http.transport.Exchange;
 import io.ruthven.protocol.command.InvalidCommandException;
@@ -37,12 +38,14 @@ final class Router {
     private record Route(Endpoint endpoint, Set<String> parameterNames) {}
 
     private final ReplicaProcess process;
+    private final ClusterRelay relay;
     private final Executor requestThreads;
     private final RequestBudget budget = new RequestBudget();
     private final HttpAuthenticator authenticator;
     private final Map<String, Map<String, Route>> routesByPathAndMethod = new HashMap<>();
 
-    Router(ReplicaProcess process, Executor requestThreads) {
+    Router(ReplicaProcess process, ClusterRelay relay, Executor requestThreads) {
+        this.relay = relay;
         this.requestThreads = requestThreads;
         this.process = process;
         this.authenticator = new HttpAuthenticator(
@@ -84,7 +87,7 @@ final class Router {
     private void runRequest(
             Exchange exchange, Route route, Principal principal, RequestBudget.Reservation reservation) {
         try (reservation;
-                ApiCall call = new ApiCall(exchange, route.parameterNames(), process, principal, reservation)) {
+                ApiCall call = new ApiCall(exchange, route.parameterNames(), process, relay, principal, reservation)) {
             route.endpoint().handleCall(call);
         } catch (IOException e) {
             LOG.debug("An HTTP connection failed", e);
@@ -128,6 +131,9 @@ final class Router {
     private static ApiException toApiException(RuntimeException failure) {
         if (failure instanceof ApiException error) {
             return error;
+        }
+        if (failure instanceof RequestFailedException error) {
+            return new ApiException(error.getCode(), String.valueOf(error.getMessage()));
         }
         if (failure instanceof JsonInputException error && error.isTooLarge()) {
             return ApiException.ofTooLarge(String.valueOf(error.getMessage()));

@@ -1,5 +1,8 @@
 package io.ruthven.server;
 
+import io.ruthven.protocol.wire.ReadKey;
+import io.ruthven.protocol.command.MarkRead;
+import io.ruthven.protocol.command.Selection;
 import static io.ruthven.server.InProcessCluster.ADMINISTRATOR;
 import static io.ruthven.server.InProcessCluster.GATEWAY;
 import static io.ruthven.server.InProcessCluster.GATEWAY_SOURCE;
@@ -43,12 +46,13 @@ class AuthorizationTest {
     @AutoClose
     private static final InProcessCluster CLUSTER = new InProcessCluster(ReplicaListener.NONE);
 
+    private static final Selection ROWS = new Selection.Rows("", 1, false);
     private static final List<Principal> PRINCIPALS = List.of(ADMINISTRATOR, GATEWAY, READER, Principal.ofReplica(1));
 
     static Stream<Arguments> listRequestsWithOtherRoles() {
         return Stream.of(
                 Arguments.of(new Request.GetStatus(), List.of(Role.GATEWAY, Role.READER, Role.REPLICA)),
-                Arguments.of(createRead(new Query.Positions(1, 0)), List.of(Role.GATEWAY, Role.READER)),
+                Arguments.of(createRead(new Query.Positions(1, 0)), List.of(Role.GATEWAY, Role.READER, Role.REPLICA)),
                 Arguments.of(createRead(Query.Table.ACCOUNTS), List.of(Role.GATEWAY, Role.READER)),
                 Arguments.of(createRead(Query.Table.INSTRUMENTS), List.of(Role.GATEWAY, Role.READER)),
                 Arguments.of(createRead(Query.Table.CUTS), List.of(Role.READER)),
@@ -65,8 +69,10 @@ class AuthorizationTest {
                         createRead(new Query.Fill(
                                 CLUSTER.createFill(GATEWAY_SOURCE + 1).id().toBytes())),
                         List.of(Role.READER)),
-                Arguments.of(new Request.GetCutPart(1, 0), List.of(Role.READER)),
-                Arguments.of(new Request.GetCutManifest(1), List.of(Role.READER)),
+                Arguments.of(new Request.GetCutPart(1, 0), List.of(Role.READER, Role.REPLICA)),
+                Arguments.of(new Request.GetCutManifest(1), List.of(Role.READER, Role.REPLICA)),
+                Arguments.of(createRead(new Query.OpenRead(1, ROWS)), List.of(Role.READER)),
+                Arguments.of(createRead(Query.ReadPages.createRelease(new ReadKey(1, 1, ROWS))), List.of(Role.READER, Role.REPLICA)),
                 Arguments.of(new Request.GetReadIndex(), List.of()),
                 Arguments.of(new Request.RequestCheckpoint(), List.of()),
                 Arguments.of(new Request.SubscribeToLog(0), List.of()),
@@ -88,6 +94,8 @@ class AuthorizationTest {
                 Arguments.of(
                         new Cancel(CLUSTER.createFill(GATEWAY_SOURCE + 1).id(), foreignFill.id()), administratorOnly),
                 Arguments.of(new CreateCut("request", ""), List.of(Role.ADMINISTRATOR, Role.READER)),
+                Arguments.of(new MarkRead(1, ROWS), List.of(Role.ADMINISTRATOR, Role.READER, Role.REPLICA)),
+                Arguments.of(new MarkRead(1, new Selection.Accounts(List.of("a"), Selection.Accounts.Scope.ONLY_KEYS)), List.of(Role.ADMINISTRATOR, Role.READER, Role.REPLICA, Role.GATEWAY)),
                 Arguments.of(new ReleaseCut(1), administratorOnly),
                 Arguments.of(new PutAccount(new Account(2, "other", "")), administratorOnly),
                 Arguments.of(new Split(FillId.ofBackOffice(TRADE_DATE, "split"), 1, 2, 1, "reason"), administratorOnly),

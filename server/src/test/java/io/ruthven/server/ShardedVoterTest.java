@@ -1,5 +1,7 @@
 package io.ruthven.server;
 
+import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.protocol.wire.ReadBarrier;
 import static io.ruthven.server.InProcessCluster.GATEWAY;
 import static io.ruthven.server.InProcessCluster.GATEWAY_SOURCE;
 import static io.ruthven.server.InProcessCluster.READER;
@@ -76,8 +78,11 @@ class ShardedVoterTest {
         cluster.applyCommand(cluster.createFill(GATEWAY_SOURCE));
 
         assertThat(client.getSliceMap().join().value()).isEqualTo(new SliceMap(List.of(SHARD_IDS)));
-        for (var read : List.of(client.readPositions(1), client.readPositions(new Query.Rows("", 1), 0))) {
-            assertThatThrownBy(read::join).hasMessageContaining("a sharded cluster does not support position reads");
+        RawSession reader = cluster.openLeaderSession(READER);
+        for (Query query : List.of(new Query.Positions(1, 0), new Query.Rows("", 1))) {
+            assertThat(reader.sendRequest(new Request.Read(new ReadBarrier(Watermark.NONE, false), query)))
+                    .asString()
+                    .contains("FAILED_PRECONDITION", "the rows are on shard servers");
         }
     }
 

@@ -1,5 +1,6 @@
 package io.ruthven.shard;
 
+import io.ruthven.shard.read.ShardReads;
 import io.ruthven.shard.extension.ShardContext;
 import io.ruthven.shard.extension.ShardExtension;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ final class ShardExtensions {
     static List<ShardExtension> createExtensions(ShardContext context) {
         List<ShardExtension> extensions = new ArrayList<>();
         extensions.add(new CutSummaries(context));
+        extensions.add(new ShardReads(context));
         return extensions;
     }
 }

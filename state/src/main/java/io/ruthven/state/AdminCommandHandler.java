@@ -1,5 +1,7 @@
 package io.ruthven.state;
 
+import io.ruthven.protocol.command.Selection;
+import io.ruthven.protocol.command.MarkRead;
 import io.ruthven.protocol.command.AdvanceLogTime;
 import io.ruthven.protocol.command.AssignCopy;
 import io.ruthven.protocol.command.BindIdRecipe;
@@ -154,6 +156,7 @@ final class AdminCommandHandler {
                 applyAction(() -> catalogs.setSources(catalogs.getSources().withResend((Resend) command)));
             case START_SHARDING -> shardRules.startSharding((StartSharding) command);
             case REGISTER_SHARD -> shardRules.registerShard((RegisterShard) command);
+            case MARK_READ, MARK_LOOKUP -> markRead((MarkRead) command);
             case ASSIGN_COPY -> shardRules.assignCopy((AssignCopy) command);
             case CHECKPOINT_SLICES,
                     FILE_REPORT,
@@ -198,6 +201,15 @@ final class AdminCommandHandler {
                 || (command instanceof ChecksumReport report && report.subject() == ChecksumReport.Subject.CUT);
     }
 
+    private Result markRead(MarkRead marker) {
+        if (!isSharded()) {
+            return Result.ofRejected(Reason.NOT_SHARDED);
+        }
+        int instrumentId = marker.selection() instanceof Selection.Rows rows ? rows.instrumentId() : 0;
+        return selectResult(
+                instrumentId == 0 || catalogs.getReference().hasInstrument(instrumentId), Reason.UNKNOWN_INSTRUMENT);
+    }
+
     private boolean isSharded() {
         return catalogs.findShards() != null;
     }
@@ -221,6 +233,7 @@ final class AdminCommandHandler {
                     JOIN_COPIES,
                     PRESSURE_REPORT,
                     DRAIN_SHARD -> {}
+            case MARK_READ, MARK_LOOKUP -> {}
             case RELEASE_CUT, SET_RETENTION, DELETE_HISTORY, CHECKPOINT, CHECKSUM_REPORT, DESCRIBE_CUT -> {}
             case DELETE_UNUSED_HISTORY,
                     RESEND,

@@ -1,5 +1,6 @@
 package io.ruthven.cli.framework;
 
+import java.util.Iterator;
 import io.ruthven.client.file.OutputFile;
 import io.ruthven.export.OrderedPipeline;
 import java.io.ByteArrayOutputStream;
@@ -27,6 +28,7 @@ import tools.jackson.core.json.JsonFactory;
 public final class JsonObject {
     private static final JsonFactory FACTORY = JsonFactory.builder()
             .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
+            .disable(StreamWriteFeature.AUTO_CLOSE_CONTENT)
             .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
             .build();
 
@@ -49,7 +51,7 @@ public final class JsonObject {
     }
 
     /**
-     * Sets a field. Null, booleans, integers, doubles, {@link JsonObject} and {@link Iterable} map to their JSON types.
+     * Sets a field. Null, booleans, integers, doubles, {@link JsonObject}, {@link Iterable} and {@link Iterator} map to their JSON types.
      * Everything else is a string: a {@link BigDecimal} in plain notation without trailing fractional zeros, an enum
      * constant in lower case, and other values through {@code toString}.
      */
@@ -131,6 +133,10 @@ public final class JsonObject {
             generator.writeEndObject();
         } else if (value instanceof List<?> elements && elements.size() > ELEMENTS_PER_BLOCK) {
             writeArrayInParallel(generator, elements);
+        } else if (value instanceof Iterator<?> elements) {
+            generator.writeStartArray();
+            elements.forEachRemaining(element -> writeValue(generator, element));
+            generator.writeEndArray();
         } else if (value instanceof Iterable<?> elements && !(value instanceof Path)) {
             generator.writeStartArray();
             elements.forEach(element -> writeValue(generator, element));

@@ -1,5 +1,7 @@
 package io.ruthven.cli.framework;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Prints a result for a terminal: fields as {@code name: value} lines, and lists of objects as tables. */
 public final class TextPrinter {
     private static final String INDENT = "  ";
+    private static final int BLOCK_ROW_COUNT = 10_000;
     private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
 
     private TextPrinter() {}
@@ -27,6 +30,9 @@ public final class TextPrinter {
             if (value instanceof JsonObject nested) {
                 out.print(indent + name + ":\n");
                 printFields(out, nested, indent + INDENT);
+            } else if (value instanceof Iterator<?> rows) {
+                out.print(indent + name + (rows.hasNext() ? ":\n" : ": none\n"));
+                printStreamedTable(out, rows, indent + INDENT);
             } else if (value instanceof Iterable<?> rows && isTable(rows.iterator())) {
                 out.print(indent + name + ":\n");
                 printTable(out, rows, indent + INDENT);
@@ -42,14 +48,33 @@ public final class TextPrinter {
 
     /** Iterates twice instead of storing the cells, because {@code rows} may compute millions of them lazily. */
     private static void printTable(PrintWriter out, Iterable<?> rows, String indent) {
+        printRows(out, rows, indent, new LinkedHashMap<>());
+    }
+
+    /** A column widens where a block has a longer cell than all earlier blocks. */
+    private static void printStreamedTable(PrintWriter out, Iterator<?> rows, String indent) {
         Map<String, Integer> widths = new LinkedHashMap<>();
+        while (rows.hasNext() && !out.checkError()) {
+            List<Object> block = new ArrayList<>();
+            while (block.size() < BLOCK_ROW_COUNT && rows.hasNext()) {
+                block.add(rows.next());
+            }
+            printRows(out, block, indent, widths);
+        }
+    }
+
+    /** Starts with the header if {@code widths} is empty. */
+    private static void printRows(PrintWriter out, Iterable<?> rows, String indent, Map<String, Integer> widths) {
+        boolean needsHeader = widths.isEmpty();
         for (Object row : rows) {
             ((JsonObject) row)
                     .getFields()
                     .forEach((name, value) -> widths.merge(
                             name, Math.max(name.length(), formatValue(value).length()), Math::max));
         }
-        printRow(out, indent, widths, name -> name);
+        if (needsHeader) {
+            printRow(out, indent, widths, name -> name);
+        }
         for (Object row : rows) {
             printRow(
                     out,

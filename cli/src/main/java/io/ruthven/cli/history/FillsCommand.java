@@ -147,8 +147,8 @@ public final class FillsCommand {
                         "--to " + last + " is after the latest log position " + latestPosition);
             }
             HistoryFilter filter = HistoryFilter.ofRows(
-                            resolveId("--account", account, ClusterReferences.indexAccounts(client)),
-                            resolveId("--instrument", instrument, ClusterReferences.indexInstruments(client)),
+                            account == null ? 0 : ClusterReferences.resolveAccount(client, account),
+                            instrument == null ? 0 : ClusterReferences.resolveInstrument(client, instrument),
                             allCommands)
                     .withDates(firstDate, lastDate);
             long lineCount;
@@ -165,10 +165,6 @@ public final class FillsCommand {
                     .put("to_position", last)
                     .put("row_count", lineCount));
             return ExitStatus.SUCCESS;
-        }
-
-        private static int resolveId(String optionName, @Nullable String value, ReferenceIndex index) {
-            return value == null ? 0 : ClusterReferences.resolveOption(optionName, value, index);
         }
     }
 }

@@ -63,11 +63,10 @@ public final class ChangesCommand extends ClientCommand {
         }
         int accountId = account == null
                 ? 0
-                : ClusterReferences.resolveOption("--account", account, ClusterReferences.indexAccounts(client));
+                : ClusterReferences.resolveAccount(client, account);
         int instrumentId = instrument == null
                 ? 0
-                : ClusterReferences.resolveOption(
-                        "--instrument", instrument, ClusterReferences.indexInstruments(client));
+                : ClusterReferences.resolveInstrument(client, instrument);
         try {
             return new ChangeSubscription(
                     afterPosition,

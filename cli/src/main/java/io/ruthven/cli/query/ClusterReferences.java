@@ -1,5 +1,6 @@
 package io.ruthven.cli.query;
 
+import java.util.List;
 import io.ruthven.cli.framework.UsageException;
 import io.ruthven.client.NameResolver;
 import io.ruthven.client.RuthvenClient;
@@ -25,8 +26,22 @@ public final class ClusterReferences {
                 () -> new NameResolver(client).listNumericInstruments().join());
     }
 
+    /** Resolves the value of {@code --account}, and fetches only the accounts that it may stand for. */
+    public static int resolveAccount(RuthvenClient client, String value) {
+        return resolveOption("--account", value, ReferenceIndex.ofAccounts(() -> new NameResolver(client).selectAccounts(listKeys(value), false).join()));
+    }
+
+    /** Does the same for {@code --instrument}. */
+    public static int resolveInstrument(RuthvenClient client, String value) {
+        return resolveOption("--instrument", value, ReferenceIndex.ofInstruments(() -> new NameResolver(client).selectInstruments(listKeys(value), false).join()));
+    }
+
+    private static List<String> listKeys(String value) {
+        return List.of(value.matches(NAME_PREFIX + "\\d+") ? value.substring(NAME_PREFIX.length()) : value);
+    }
+
     /** Returns the ID that an option's {@code value} stands for. The prefix "id:" or "name:" settles an ambiguous number. */
-    public static int resolveOption(String optionName, String value, ReferenceIndex index) {
+    private static int resolveOption(String optionName, String value, ReferenceIndex index) {
         try {
             if (value.matches(ID_PREFIX + "\\d+") || (value.matches("-?\\d+") && !index.isNumericName(value))) {
                 return parseId(optionName, value.replace(ID_PREFIX, ""));

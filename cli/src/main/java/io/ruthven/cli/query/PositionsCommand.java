@@ -1,5 +1,8 @@
 package io.ruthven.cli.query;
 
+import java.util.Iterator;
+import io.ruthven.client.read.ReadStream;
+import io.ruthven.client.read.NamedRow;
 import io.ruthven.cli.framework.ClientCommand;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
@@ -10,7 +13,6 @@ import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.RequestFailedException;
-import io.ruthven.protocol.wire.RowNames;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -44,41 +46,42 @@ public final class PositionsCommand extends ClientCommand {
             throw new UsageException(
                     "expected --account, --desk or --instrument; only --instrument combines with another");
         }
-        int instrumentId = instrument == null
-                ? ALL_INSTRUMENTS
-                : ClusterReferences.resolveOption(
-                        "--instrument", instrument, ClusterReferences.indexInstruments(client));
-        CompletableFuture<Versioned<List<PositionRow>>> read = account == null
-                ? client.readPositions(new Query.Rows(desk, instrumentId), minPosition)
-                : client.readPositions(
-                        ClusterReferences.resolveOption("--account", account, ClusterReferences.indexAccounts(client)),
-                        instrumentId,
-                        minPosition);
-        Versioned<List<PositionRow>> answer =
-                read.exceptionally(PositionsCommand::rethrowFailure).join();
-        printResult(new JsonObject()
-                .put("position", answer.position())
-                .put(
-                        "rows",
-                        answer.value().stream()
-                                .map(account == null ? createNamingDescriber(client) : PositionsCommand::describeRow)
-                                .toList()));
+        int instrumentId = instrument == null ? ALL_INSTRUMENTS : ClusterReferences.resolveInstrument(client, instrument);
+        if (account == null) {
+            try (ReadStream<NamedRow> rows =
+                    awaitRead(client.openPositions(new Query.Rows(desk, instrumentId), minPosition))) {
+                printNamedRows(rows);
+            }
+        } else {
+            Versioned<List<PositionRow>> answer = awaitRead(
+                    client.readPositions(ClusterReferences.resolveAccount(client, account), instrumentId, minPosition));
+            printResult(new JsonObject()
+                    .put("position", answer.position())
+                    .put("rows", answer.value().stream().map(PositionsCommand::describeRow).toList()));
+        }
         return ExitStatus.SUCCESS;
     }
 
-    /** An undefined ID is wrong usage, as an undefined name is. */
-    private static Versioned<List<PositionRow>> rethrowFailure(Throwable failure) {
-        RequestFailedException cause = RequestFailedException.fromCause(failure);
-        throw cause.getCode() == ErrorCode.NOT_FOUND ? new UsageException(String.valueOf(cause.getMessage())) : cause;
+    /** Prints while it reads. A failure leaves the JSON unterminated, so that it cannot pass for a whole answer. */
+    private void printNamedRows(ReadStream<NamedRow> stream) {
+        Iterator<JsonObject> rows = stream.streamBatches()
+                .flatMap(List::stream)
+                .map(named -> describeRow(named.row())
+                        .put("account_name", named.accountName())
+                        .put("symbol", named.symbol()))
+                .iterator();
+        printResult(new JsonObject().put("position", stream.getWatermark().position()).put("rows", rows));
     }
 
-    private static Function<PositionRow, JsonObject> createNamingDescriber(RuthvenClient client) {
-        RowNames names = RowNames.of(
-                client.listAccounts().join().value(),
-                client.listInstruments().join().value());
-        return row -> describeRow(row)
-                .put("account_name", names.accountNames().get(row.accountId()))
-                .put("symbol", names.symbols().get(row.instrumentId()));
+    /** An undefined ID is wrong usage, as an undefined name is. */
+    private static <T> T awaitRead(CompletableFuture<T> read) {
+        return read.exceptionally(failure -> {
+                    RequestFailedException cause = RequestFailedException.fromCause(failure);
+                    throw cause.getCode() == ErrorCode.NOT_FOUND
+                            ? new UsageException(String.valueOf(cause.getMessage()))
+                            : cause;
+                })
+                .join();
     }
 
     private static JsonObject describeRow(PositionRow row) {

@@ -57,9 +57,6 @@ class ShardedCommandsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            positions --account 1 | does not support position reads
-            positions --desk macro | does not support position reads
-            positions --instrument 1 --site main | does not support position reads
             cut create --cut-format 1 --output OUTPUT | takes cuts only in format 2
             cut create --at-position 9 --output OUTPUT | unsupported_when_sharded
             eod --trade-date 2026-03-02 --output-directory OUTPUT | unsupported_when_sharded
@@ -112,22 +109,6 @@ class ShardedCommandsTest {
 
         assertThat(SampleBook.exportRows(fixture, directory).lines().skip(1))
                 .containsExactly("1,1,ES,USD,117,-34,2,200,alpha,macro,1", "2,1,ES,USD,3,-6,2,0,renamed,macro,1");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"/v1/positions?account_id=1", "/v1/positions?desk=macro", "/v1/account?account=1"})
-    void httpRefusesPositionReads(String path) throws IOException, InterruptedException {
-        ClusterConfig config = ClusterConfig.load(fixture.getCluster().getConfigFile());
-        HttpRequest request = HttpRequest.newBuilder(
-                        URI.create("http://" + ReplicaAddress.formatAddress(config.getHttpAddress(1)) + path))
-                .header("Authorization", "Bearer " + config.getToken().secret())
-                .version(HttpClient.Version.HTTP_1_1)
-                .build();
-
-        HttpResponse<String> response = HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.ofString());
-
-        assertThat(response.statusCode()).isEqualTo(409);
-        assertThat(response.body()).contains("a sharded cluster does not support position reads");
     }
 
     @ParameterizedTest

@@ -37,6 +37,7 @@ public sealed interface Command
                 StartSharding,
                 RegisterShard,
                 AssignCopy,
+                MarkRead,
                 DurabilityCommand,
                 SliceReport,
                 HeaderReport,

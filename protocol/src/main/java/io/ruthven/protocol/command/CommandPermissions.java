@@ -44,6 +44,9 @@ public final class CommandPermissions {
         if (command instanceof BindIdRecipe binding) {
             return allowsTrade(binding.source());
         }
+        if (command instanceof MarkRead marker && marker.selection() instanceof Selection.Accounts) {
+            return allowedCategories.test(Category.READ) || allowedCategories.test(Category.TRADE);
+        }
         if (command instanceof FinishDate finish) {
             return allowsTrade(finish.source());
         }

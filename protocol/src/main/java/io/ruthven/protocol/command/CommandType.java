@@ -64,7 +64,9 @@ public enum CommandType {
     RETRACT_HELD(88, Category.SHARD, 4),
     JOIN_COPIES(89, Category.SHARD, 4),
     PRESSURE_REPORT(90, Category.SHARD, 4),
-    DRAIN_SHARD(91, Category.ADMINISTRATION, 4);
+    DRAIN_SHARD(91, Category.ADMINISTRATION, 4),
+    MARK_READ(98, Category.READ, 4),
+    MARK_LOOKUP(99, Category.READ, 4);
 
     /** The unit of authorization. */
     public enum Category {
@@ -72,6 +74,8 @@ public enum CommandType {
         TRADE,
         /** Issued by a reader or an administrator. */
         CUT,
+        /** Issued by a reader, an administrator or a replica; also by a gateway, if it selects no rows. */
+        READ,
         /** Issued by an administrator. */
         ADMINISTRATION,
         /** Issued by a shard server, under its own ID. */
@@ -148,6 +152,7 @@ public enum CommandType {
                     JOIN_COPIES,
                     PRESSURE_REPORT,
                     DRAIN_SHARD -> false;
+            case MARK_READ, MARK_LOOKUP -> false;
             case GENESIS, RESET_LOG_TIME, CHECKPOINT, CHECKSUM_REPORT, RESEND -> false;
             case START_SHARDING, REGISTER_SHARD, ASSIGN_COPY, SLICE_REPORT, HEADER_REPORT -> false;
         };
@@ -207,6 +212,7 @@ public enum CommandType {
             case RESET_LOG_TIME -> new ResetLogTime();
             case START_SHARDING -> StartSharding.decodeBody(reader);
             case REGISTER_SHARD -> RegisterShard.decodeBody(reader);
+            case MARK_READ, MARK_LOOKUP -> MarkRead.decodeBody(reader, this);
             case ASSIGN_COPY -> AssignCopy.decodeBody(reader);
             case SLICE_REPORT -> SliceReport.decodeBody(reader);
             case HEADER_REPORT -> HeaderReport.decodeBody(reader);

@@ -171,6 +171,15 @@ public final class Cut extends CutContents {
         body.writeTo(output);
     }
 
+    /** Writes this cut's portion of the file that holds {@code fileSlices}. The portions of consecutive slices add up to it. */
+    public void writePortion(OutputStream output, SliceRange fileSlices) throws IOException {
+        requireOpen();
+        if (!(body instanceof PieceBody pieces)) {
+            throw new IllegalStateException("a cut of format " + getFormatVersion() + " has no portions");
+        }
+        pieces.writePortion(output, fileSlices);
+    }
+
     /** Lets the next download reuse this cut's memory. Without this call the memory is garbage-collected. */
     @Override
     public void close() {

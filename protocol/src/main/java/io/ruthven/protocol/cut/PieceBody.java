@@ -169,14 +169,22 @@ final class PieceBody implements CutBody {
 
     @Override
     public long getFileLength() {
-        return encodePrefix().length
+        return encodePrefix(slices).length
                 + pieces.stream().mapToLong(CutPiece::getLength).sum();
     }
 
     @Override
     public void writeTo(OutputStream output) throws IOException {
-        output.write(encodePrefix());
-        for (CutPiece piece : pieces) {
+        writePortion(output, slices);
+    }
+
+    /** Omits what precedes the slices, unless they are the first of {@code fileSlices}. */
+    void writePortion(OutputStream output, SliceRange fileSlices) throws IOException {
+        boolean isFirst = slices.first() == fileSlices.first();
+        if (isFirst) {
+            output.write(encodePrefix(fileSlices));
+        }
+        for (CutPiece piece : pieces.subList(isFirst ? 0 : CutRoot.FIRST_SLICE_PIECE, pieces.size())) {
             output.write(piece.encodeManifest());
             for (CutPart part : piece.parts()) {
                 output.write(part.bytes(), part.offset(), part.length());
@@ -185,9 +193,9 @@ final class PieceBody implements CutBody {
     }
 
     /** Returns all that precedes the first piece. */
-    private byte[] encodePrefix() {
+    private byte[] encodePrefix(SliceRange fileSlices) {
         ByteWriter writer = new ByteWriter().writeRaw(CutManifest.MAGIC, 0, CutManifest.MAGIC.length);
-        writer.writeInt(CutRoot.FORMAT_VERSION).writeShort(slices.first()).writeShort(slices.last());
+        writer.writeInt(CutRoot.FORMAT_VERSION).writeShort(fileSlices.first()).writeShort(fileSlices.last());
         byte[] rootBytes = root.toChecksummedBytes();
         return writer.writeRaw(rootBytes, 0, rootBytes.length).toByteArray();
     }

@@ -26,6 +26,12 @@ public record PositionRow(int accountId, int instrumentId, BigDecimal quantity, 
                 .writeByte(cashScale);
     }
 
+    public static PositionRow decode(int accountId, ByteReader reader) {
+        int instrumentId = reader.readVarInt(Integer.MAX_VALUE);
+        BigDecimal quantity = BigDecimal.valueOf(reader.readSignedVarLong(), reader.readUnsignedByte());
+        return new PositionRow(accountId, instrumentId, Decimals.normalize(quantity), readCash(reader));
+    }
+
     public static List<PositionRow> decodeAll(int accountId, byte[] answer) {
         return decodeRows(answer, reader -> accountId);
     }
@@ -39,10 +45,7 @@ public record PositionRow(int accountId, int instrumentId, BigDecimal quantity, 
         ByteReader reader = new ByteReader(answer);
         List<PositionRow> rows = new ArrayList<>();
         while (reader.hasRemaining()) {
-            int accountId = accountDecoder.applyAsInt(reader);
-            int instrumentId = reader.readVarInt(Integer.MAX_VALUE);
-            BigDecimal quantity = BigDecimal.valueOf(reader.readSignedVarLong(), reader.readUnsignedByte());
-            rows.add(new PositionRow(accountId, instrumentId, Decimals.normalize(quantity), readCash(reader)));
+            rows.add(decode(accountDecoder.applyAsInt(reader), reader));
         }
         return rows;
     }

@@ -1,5 +1,8 @@
 package io.ruthven.protocol.wire;
 
+import io.ruthven.protocol.command.Selection;
+import java.util.Set;
+import java.util.List;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
@@ -211,6 +214,21 @@ public sealed interface Query {
 
         private static final int TYPE = 7;
 
+        public static void checkRowCount(int rowCount) {
+            if (rowCount > MAX_ROW_COUNT) {
+                throw new RequestFailedException(
+                        ErrorCode.FAILED_PRECONDITION,
+                        "more than " + MAX_ROW_COUNT + " rows match; use openPositions or take a cut instead");
+            }
+        }
+
+        /** Throws for an unknown desk, whose empty answer would look like a flat position. */
+        public static void checkDesk(String desk, boolean hasDeskAccount) {
+            if (!desk.isEmpty() && !hasDeskAccount) {
+                throw new RequestFailedException(ErrorCode.NOT_FOUND, "no account has the desk '" + desk + "'");
+            }
+        }
+
         @Override
         public boolean isSupportedBy(int protocolVersion) {
             return protocolVersion > 1;
@@ -267,6 +285,49 @@ public sealed interface Query {
         }
     }
 
+    /** Makes a replica of an unsharded cluster keep {@code selection} for {@link ReadPages}. The answer is its ID, as a byte. */
+    record OpenRead(long readId, Selection selection) implements Query {
+        private static final int TYPE = 19;
+
+        @Override
+        public boolean isSupportedBy(int protocolVersion) {
+            return protocolVersion > 2;
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            selection.encode(writer.writeByte(TYPE).writeLong(readId));
+        }
+    }
+
+    /**
+     * The list of the {@link ReadPage} with {@code pageIndex} of each of {@code slices}, whose earlier pages the server drops.
+     * It ignores the barrier. Without slices it only keeps the read alive, or releases it.
+     */
+    record ReadPages(ReadKey key, List<Integer> slices, int pageIndex, boolean releasesRead) implements Query {
+        private static final int TYPE = 20;
+
+        public static ReadPages createRelease(ReadKey key) {
+            return new ReadPages(key, List.of(), 0, true);
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            key.encode(writer.writeByte(TYPE));
+            writer.writeList(slices, (slice, output) -> output.writeByte(slice));
+            writer.writeVarLong(pageIndex).writeBoolean(releasesRead);
+        }
+
+        private static ReadPages decodeFields(ByteReader reader) {
+            ReadKey key = ReadKey.decode(reader);
+            List<Integer> slices = reader.readList(ByteReader::readUnsignedByte);
+            if (Set.copyOf(slices).size() < slices.size()) {
+                throw new MalformedDataException("the list of " + slices.size() + " slices repeats a slice");
+            }
+            return new ReadPages(key, slices, readId(reader), reader.readBoolean());
+        }
+    }
+
     static Query decode(ByteReader reader) {
         int type = reader.readUnsignedByte();
         return switch (type) {
@@ -279,6 +340,8 @@ public sealed interface Query {
                         reader.readVarLong(),
                         HistoryFilter.decode(reader));
             case Recipe.TYPE -> new Recipe(reader.readUnsignedShort(), reader.readUnsignedShort());
+            case OpenRead.TYPE -> new OpenRead(reader.readLong(), Selection.decode(reader));
+            case ReadPages.TYPE -> ReadPages.decodeFields(reader);
             case Empty.TYPE -> new Empty();
             case SliceStatus.TYPE -> new SliceStatus(reader.readUnsignedByte(), reader.readVarLong());
             case SliceMap.TYPE -> new SliceMap();

@@ -1,5 +1,7 @@
 package io.ruthven.protocol.wire;
 
+import java.util.function.BiPredicate;
+import java.util.Arrays;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
@@ -54,21 +56,32 @@ public record ReferenceFilter(Table table, List<String> keys, boolean includesNu
         return new ReferenceFilter(table, reader.readList(ByteReader::readString), reader.readBoolean());
     }
 
-    private <T> List<T> selectEntries(
-            Collection<T> entries, ToIntFunction<T> idGetter, Function<T, String> nameGetter) {
+    /** Returns the keys that may be IDs, in ascending order. */
+    public int[] parseIds() {
+        return keys.stream()
+                .filter(key -> key.length() <= MAX_ID_LENGTH && isNumeric(key))
+                .mapToLong(Long::parseLong)
+                .filter(id -> id <= Integer.MAX_VALUE)
+                .mapToInt(id -> (int) id)
+                .sorted()
+                .toArray();
+    }
+
+    /** Returns whether this filter selects an entry with a given ID and name. */
+    public BiPredicate<Integer, String> createMatcher() {
         Set<String> names =
                 keys.stream().map(key -> key.toLowerCase(Locale.ROOT)).collect(Collectors.toSet());
-        Set<Long> ids = keys.stream()
-                .filter(key -> key.length() <= MAX_ID_LENGTH && isNumeric(key))
-                .map(Long::valueOf)
-                .collect(Collectors.toSet());
+        int[] ids = parseIds();
+        return (id, name) -> Arrays.binarySearch(ids, id) >= 0
+                || (includesNumericNames && isNumeric(name))
+                || names.contains(name.toLowerCase(Locale.ROOT));
+    }
+
+    private <T> List<T> selectEntries(
+            Collection<T> entries, ToIntFunction<T> idGetter, Function<T, String> nameGetter) {
+        BiPredicate<Integer, String> matcher = createMatcher();
         return entries.stream()
-                .filter(entry -> {
-                    String name = nameGetter.apply(entry);
-                    return (includesNumericNames && isNumeric(name))
-                            || names.contains(name.toLowerCase(Locale.ROOT))
-                            || ids.contains((long) idGetter.applyAsInt(entry));
-                })
+                .filter(entry -> matcher.test(idGetter.applyAsInt(entry), nameGetter.apply(entry)))
                 .toList();
     }
 }

@@ -28,6 +28,10 @@ public final class CutRenderer {
         format2Planner = new Format2Planner(pieceRenderer);
     }
 
+    public SectionCache getSections() {
+        return format2Planner.sections;
+    }
+
     /**
      * Starts to render and returns at once. The result completes when the header is known, before the other parts do.
      * The position snapshot is closed after the last part, whatever the readers do.

@@ -24,7 +24,7 @@ import java.util.concurrent.CompletionStage;
 
 /** Divides a voter's share of a cut of format 2 into the tasks of a {@link RenderJob}. Thread-safe. */
 final class Format2Planner {
-    private final SectionCache sections = new SectionCache();
+    final SectionCache sections = new SectionCache();
     private final PieceRenderer renderer;
 
     Format2Planner(PieceRenderer renderer) {

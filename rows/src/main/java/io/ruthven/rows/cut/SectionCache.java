@@ -13,8 +13,8 @@ import io.ruthven.rows.section.SectionEditor;
 import java.util.Collection;
 import java.util.List;
 
-/** A voter's catalogs as sections of format 2. Each is derived from that of the previous cut. Thread-safe. */
-final class SectionCache {
+/** A voter's catalogs as sections of format 2. Each is derived from that of the previous cut or read. Thread-safe. */
+public final class SectionCache {
     private static final byte[] NO_ATTRIBUTES = encodeNoAttributes();
 
     private PackedMap<Instrument> instruments = new PackedMap<>(Instrument::encode, Instrument::decode);
@@ -24,14 +24,14 @@ final class SectionCache {
     private List<MarksVersion.Chunk> markChunks = List.of();
     private IdSection markSection = IdSection.createEmpty(PieceSection.MARKS);
 
-    synchronized IdSection encodeInstruments(Collection<Instrument> values) {
+    public synchronized IdSection encodeInstruments(Collection<Instrument> values) {
         PackedMap<Instrument> current = instruments.withOnlyValues(values, Instrument::id);
         instrumentSection = applyChanges(instrumentSection, instruments, current);
         instruments = current;
         return instrumentSection;
     }
 
-    synchronized IdSection encodeAccounts(Collection<Account> values) {
+    public synchronized IdSection encodeAccounts(Collection<Account> values) {
         PackedMap<Account> current = accounts.withOnlyValues(values, Account::id);
         accountSection = applyChanges(accountSection, accounts, current);
         accounts = current;

@@ -28,6 +28,11 @@ final class PositionTable {
         T decodeRow(byte[] slab, int base, int slot);
     }
 
+    @FunctionalInterface
+    interface PageVisitor {
+        boolean visitSlots(byte[] slab, int base, int startSlot, int endSlot);
+    }
+
     private final PagePool pool;
     private final @Nullable InstrumentIndex instrumentIndex;
     private final GroupLookup lookup;
@@ -380,6 +385,17 @@ final class PositionTable {
      * output} would exceed {@code maxRowCount} rows.
      */
     boolean copyRange(long firstKey, long lastKey, int maxRowCount, RowBatch output) {
+        return visitPages(firstKey, lastKey, (slab, base, startSlot, endSlot) -> {
+            boolean fits = endSlot - startSlot <= maxRowCount - output.getRowCount();
+            if (fits) {
+                Page.decodeRows(slab, base, startSlot, endSlot, output);
+            }
+            return fits;
+        });
+    }
+
+    /** Visits the slots with keys from {@code firstKey} to {@code lastKey} inclusive. Returns false if {@code visitor} did. */
+    boolean visitPages(long firstKey, long lastKey, PageVisitor visitor) {
         for (int directoryIndex = findDirectory(firstKey); directoryIndex < directoryCount; directoryIndex++) {
             PageDirectory directory = directories[directoryIndex];
             for (int pageIndex = directory.findPage(firstKey); pageIndex < directory.pageCount; pageIndex++) {
@@ -390,10 +406,9 @@ final class PositionTable {
                 int base = Page.getBase(directory.pageIds[pageIndex]);
                 int startSlot = Page.countKeysBelow(slab, base, firstKey);
                 int endSlot = Page.countKeysBelow(slab, base, lastKey + 1);
-                if (endSlot - startSlot > maxRowCount - output.getRowCount()) {
+                if (!visitor.visitSlots(slab, base, startSlot, endSlot)) {
                     return false;
                 }
-                Page.decodeRows(slab, base, startSlot, endSlot, output);
             }
         }
         return true;

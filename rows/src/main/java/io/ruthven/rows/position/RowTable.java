@@ -66,6 +66,19 @@ public final class RowTable {
         applyDeltas().copyRange(firstKey, lastKey, Integer.MAX_VALUE, output);
     }
 
+    /** Visits the rows with keys from {@code firstKey} to {@code lastKey} inclusive. */
+    public void visitRange(long firstKey, long lastKey, RowVisitor visitor) {
+        applyDeltas().visitPages(firstKey, lastKey, (slab, base, startSlot, endSlot) -> {
+            for (int slot = startSlot; slot < endSlot; slot++) {
+                visitor.visitRow(
+                        Page.getKey(slab, base, slot),
+                        PositionTable.readBalance(slab, base, slot),
+                        RowDates.getScales(Page.getDates(slab, base, slot)));
+            }
+            return true;
+        });
+    }
+
     /** Covers the rows only, and no accounts. */
     public SliceSummary getSummary() {
         return applyDeltas().getSummary();

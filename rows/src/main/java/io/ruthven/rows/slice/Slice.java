@@ -1,5 +1,7 @@
 package io.ruthven.rows.slice;
 
+import io.ruthven.rows.position.RowVisitor;
+import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Attributes;
@@ -96,6 +98,18 @@ public final class Slice implements ChangeSink {
     /** Appends the rows with keys from {@code firstKey} to {@code lastKey} inclusive. */
     public void copyRows(long firstKey, long lastKey, RowBatch output) {
         rows.copyRange(firstKey, lastKey, output);
+    }
+
+    /** Visits the rows of an account, or only that of {@code instrumentId} if it is not 0. */
+    public void visitAccountRows(int accountId, int instrumentId, RowVisitor visitor) {
+        rows.visitRange(
+                RowKey.pack(accountId, instrumentId),
+                RowKey.pack(accountId, instrumentId == 0 ? Integer.MAX_VALUE : instrumentId),
+                visitor);
+    }
+
+    public IdSection getAccounts() {
+        return accounts.mergeChanges();
     }
 
     public @Nullable AccountEntry findAccount(int accountId) {

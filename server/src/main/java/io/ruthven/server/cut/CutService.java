@@ -1,5 +1,6 @@
 package io.ruthven.server.cut;
 
+import io.ruthven.rows.cut.SectionCache;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.HeaderReport;
@@ -85,6 +86,10 @@ public final class CutService {
         shardedRoots = new ShardedRoots(host, clock, sequencer);
         requests = new CutRequests(host, sequencer, shardedRoots, this::requestCut);
         sequencer.execute(() -> sequencer.schedule(SWEEP_INTERVAL_NS, this::sweepUnconfirmedCuts));
+    }
+
+    public SectionCache getSections() {
+        return renderer.getSections();
     }
 
     /** Allocates the buffers of the next render ahead of time. Thread-safe. */

@@ -1,5 +1,6 @@
 package io.ruthven.server.sequencer;
 
+import io.ruthven.server.sequencer.query.RowScanner;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.RaftHost;
@@ -168,7 +169,7 @@ public final class Sequencer {
                 environment.loop(),
                 new CutLookup(raft, applier, barriers, store, audit, environment.loop(), queryWorkers));
         queries = new QueryService(
-                applier, barriers, queryWorkers, new HistoryService(platform, environment.loop()), throttle);
+                applier, barriers, queryWorkers, new HistoryService(platform, environment.loop()), new RowScanner(environment.replicaId(), cuts.getSections(), throttle, queryWorkers, clock));
 
         control = new ControlService(raft, applier, proposals.getResends(), internalCommands, store, role);
         feed = new LogFeed(environment.toLearnerEnvironment(), raft, barriers::runAfterReadIndex, role::listPathIds);

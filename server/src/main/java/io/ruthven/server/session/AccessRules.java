@@ -27,6 +27,7 @@ public final class AccessRules {
         }
         if (request instanceof Request.Read read) {
             return role == Role.READER
+                    || (role.isReplica() && isRelayedQuery(read.query()))
                     || (role == Role.GATEWAY && isGatewayQuery(principal, read.query()))
                     || (role == Role.SHARD && isShardQuery(read.query()));
         }
@@ -35,12 +36,12 @@ public final class AccessRules {
                 || request instanceof Request.GetPieceLayout
                 || request instanceof Request.GetChangedLayout
                 || request instanceof Request.GetCutSummary) {
-            return role == Role.READER;
+            return mayReadRows(role);
         }
         if (request instanceof Request.SubscribeToFeed
                 || request instanceof Request.GetCutRoot
                 || request instanceof Request.GetPiecePart) {
-            return role == Role.READER || role == Role.SHARD;
+            return mayReadRows(role) || role == Role.SHARD;
         }
         if (request instanceof Request.SubscribeToLog
                 || request instanceof Request.GetReadIndex
@@ -61,10 +62,16 @@ public final class AccessRules {
         return switch (category) {
             case TRADE -> role == Role.GATEWAY || role == Role.ADMINISTRATOR;
             case CUT -> role == Role.READER || role == Role.ADMINISTRATOR;
+            case READ -> mayReadRows(role);
             case ADMINISTRATION -> role == Role.ADMINISTRATOR;
             case SHARD -> role == Role.SHARD;
             case INTERNAL -> false;
         };
+    }
+
+    /** A replica relays the reads of its HTTP clients, and has the whole log anyway. */
+    private static boolean mayReadRows(Role role) {
+        return role == Role.READER || role == Role.ADMINISTRATOR || role.isReplica();
     }
 
     /** Removes the sources of other gateways from the response to {@link Query.Sources}. */
@@ -79,6 +86,14 @@ public final class AccessRules {
         ByteWriter writer = new ByteWriter();
         writer.writeList(ownSources, SourceStatistics::encode);
         return new Response.Answer(answer.watermark(), true, writer.toByteArray());
+    }
+
+    private static boolean isRelayedQuery(Query query) {
+        return query instanceof Query.Empty
+                || query instanceof Query.SliceMap
+                || query instanceof Query.Positions
+                || query instanceof Query.Lookup
+                || query instanceof Query.ReadPages;
     }
 
     /** The list of cuts tells a shard server that is behind which of them it must still render. */
@@ -100,6 +115,8 @@ public final class AccessRules {
                 || (query instanceof Query.Recipe recipe && gateway.maySubmitFor(recipe.source()))
                 || query instanceof Query.Lookup
                 || query instanceof Query.Positions
+                || query instanceof Query.SliceMap
+                || (query instanceof Query.ReadPages pages && !pages.key().hasRows())
                 || query == Query.Table.REFERENCE_POSITION
                 || query == Query.Table.INSTRUMENTS
                 || query == Query.Table.ACCOUNTS;

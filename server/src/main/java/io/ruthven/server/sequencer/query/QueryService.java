@@ -1,5 +1,7 @@
 package io.ruthven.server.sequencer.query;
 
+import io.ruthven.protocol.wire.PositionRow;
+import io.ruthven.state.catalog.RowScales;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.BookedAction;
@@ -61,25 +63,22 @@ public final class QueryService {
 
     private static final int TYPICAL_ROW_BYTES = 32;
 
-    /** A waiting scan of rows pins a snapshot. */
-    private static final int MAX_PENDING_SCANS = 8;
     /** Bounds the rows of large accounts between their shard and their connection to about 32 MB. */
     private static final int MAX_PENDING_ROW_COUNT = 500_000;
 
-    private final Semaphore scanPermits = new Semaphore(MAX_PENDING_SCANS);
     private final AtomicLong pendingRowCount = new AtomicLong();
     private final Applier applier;
     private final ReadBarriers barriers;
     private final Executor workers;
     private final HistoryService history;
-    private final GrowthThrottle throttle;
+    private final RowScanner scanner;
     private final TailWaiters tailWaiters = new TailWaiters();
     private final ReferenceTracker referenceTracker = new ReferenceTracker();
     private int inlineRowBudget = INLINE_ROWS_PER_POLL;
 
     public QueryService(
-            Applier applier, ReadBarriers barriers, Executor workers, HistoryService history, GrowthThrottle throttle) {
-        this.throttle = throttle;
+            Applier applier, ReadBarriers barriers, Executor workers, HistoryService history, RowScanner scanner) {
+        this.scanner = scanner;
         this.applier = applier;
         this.barriers = barriers;
         this.workers = workers;
@@ -90,17 +89,20 @@ public final class QueryService {
         if (read.query() instanceof Query.Changes changes) {
             barriers.runAfter(
                     read.barrier(), ErrorCode.UNAVAILABLE, () -> awaitChanges(changes, responder), responder::respond);
+        } else if (read.query() instanceof Query.ReadPages pages) {
+            scanner.answerPages(pages, responder);
         } else {
             answerAfterBarrier(read, responder);
         }
     }
 
     public int getPendingScanCount() {
-        return MAX_PENDING_SCANS - scanPermits.availablePermits();
+        return scanner.getPendingScanCount();
     }
 
     public void handleTimeouts(long nowNs) {
         tailWaiters.handleTimeouts(nowNs);
+        scanner.handleTimeouts(nowNs);
     }
 
     private void awaitChanges(Query.Changes query, Responder responder) {
@@ -129,11 +131,11 @@ public final class QueryService {
     private void answerQuery(Query query, Responder responder) {
         AnswerChannel channel = new AnswerChannel(applier.getWatermark(), responder, workers);
         Consumer<byte[]> onAnswer = channel::sendLastFragment;
-        if ((query instanceof Query.Positions || query instanceof Query.Rows)
-                && applier.getState().isSharded()) {
+        if (readsRows(query) && applier.getState().isSharded()) {
             responder.fail(
                     ErrorCode.FAILED_PRECONDITION,
-                    "a sharded cluster does not support position reads; download the account's slice of a cut");
+                    "the rows are on shard servers; reading them needs a client of release 0.4.0 or later, with the "
+                            + "shard.K.address entries in its configuration");
         } else if (query instanceof Query.SliceMap && applier.getState().getClusterId() == null) {
             // The entry of the first Genesis decides whether the cluster is sharded.
             responder.fail(ErrorCode.UNAVAILABLE, "the new cluster has not logged its slice map yet");
@@ -157,15 +159,17 @@ public final class QueryService {
         } else if (query instanceof Query.Positions positions) {
             Response.Failure undefined =
                     ReferenceQueries.checkDefined(positions, applier.getState().getReferenceData());
-            if (undefined == null) {
-                readPositions(positions, channel);
-            } else {
+            if (undefined != null) {
                 responder.respond(undefined);
+            } else if (positions.accountId() == 0) {
+                onAnswer.accept(new byte[0]);
+            } else {
+                readPositions(positions, channel);
             }
         } else if (query instanceof Query.Lookup lookup) {
-            Supplier<byte[]> answer = ReferenceQueries.captureLookup(
-                    lookup.filter(), applier.getState().getReferenceData());
-            workers.execute(() -> onAnswer.accept(answer.get()));
+            scanner.answerLookup(lookup.filter(), applier.getState(), channel);
+        } else if (query instanceof Query.OpenRead open) {
+            scanner.openRead(open, applier.getState(), channel);
         } else if (query instanceof Query.Empty) {
             onAnswer.accept(new byte[0]);
         } else if (query instanceof Query.Recipe request) {
@@ -181,7 +185,7 @@ public final class QueryService {
         } else if (query instanceof Query.Table table) {
             captureTable(table).accept(channel);
         } else if (query instanceof Query.Rows rows) {
-            startScan(channel, () -> RowScanner.captureRows(rows, applier.getState()));
+            scanner.answerRows(rows, applier.getState(), channel);
         } else if (query instanceof Query.Cuts page) {
             CutCatalog cuts = applier.getState().getCuts();
             long oldestPosition = applier.getState().getOldestPosition();
@@ -200,23 +204,11 @@ public final class QueryService {
         }
     }
 
-    private void startScan(AnswerChannel channel, Supplier<CompletableFuture<Supplier<byte[]>>> capture) {
-        if (!throttle.allowsScan(applier.getState(), getPendingScanCount())) {
-            channel.responder().fail(ErrorCode.OVERLOADED, "the heap has no capacity for the snapshot of another scan");
-            return;
-        }
-        if (!scanPermits.tryAcquire()) {
-            channel.responder().fail(ErrorCode.OVERLOADED, "the limit of " + MAX_PENDING_SCANS + " scans is reached");
-            return;
-        }
-        var unused = capture.get()
-                .thenAccept(encoder -> channel.runOnWorker(() -> {
-                    try {
-                        channel.sendLastFragment(encoder.get());
-                    } finally {
-                        scanPermits.release();
-                    }
-                }));
+    /** A read of account 0 only checks that its instrument is defined. */
+    private static boolean readsRows(Query query) {
+        return (query instanceof Query.Positions positions && positions.accountId() != 0)
+                || query instanceof Query.Rows
+                || query instanceof Query.OpenRead;
     }
 
     private void readPositions(Query.Positions query, AnswerChannel channel) {
@@ -251,7 +243,15 @@ public final class QueryService {
     private byte[] encodeRows(RowBatch rows, ReferenceCatalog reference) {
         ByteWriter writer = new ByteWriter(rows.getRowCount() * TYPICAL_ROW_BYTES);
         for (int row = 0; row < rows.getRowCount(); row++) {
-            RowScanner.encodeRow(rows, row, reference, writer);
+            RowScales scales = reference.getRowScales(rows.getInstrumentId(row));
+            PositionRow.encode(
+                    writer,
+                    rows.getInstrumentId(row),
+                    rows.getQuantity(row),
+                    scales.quantityScale(),
+                    rows.getCashHigh(row),
+                    rows.getCashLow(row),
+                    scales.cashScale());
         }
         return writer.toByteArray();
     }

@@ -40,20 +40,4 @@ final class ReferenceQueries {
                 .map(action -> new UnlistedAction(action.instrumentId(), action.position()))
                 .toList();
     }
-
-    /** Returns an encoder that scans an immutable view of the table, so that a worker can run it. */
-    static Supplier<byte[]> captureLookup(ReferenceFilter filter, ReferenceCatalog reference) {
-        if (filter.table() == Query.Table.ACCOUNTS) {
-            Collection<Account> accounts = reference.getAccounts();
-            return () -> encodeList(filter.selectAccounts(accounts), Account::encode);
-        }
-        Collection<Instrument> instruments = reference.getInstruments();
-        return () -> encodeList(filter.selectInstruments(instruments), Instrument::encode);
-    }
-
-    private static <T> byte[] encodeList(List<T> entries, BiConsumer<T, ByteWriter> encoder) {
-        ByteWriter writer = new ByteWriter();
-        writer.writeList(entries, encoder);
-        return writer.toByteArray();
-    }
 }

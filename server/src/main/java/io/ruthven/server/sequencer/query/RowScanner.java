@@ -1,96 +1,157 @@
 package io.ruthven.server.sequencer.query;
 
 import io.ruthven.protocol.ByteWriter;
-import io.ruthven.protocol.command.Account;
-import io.ruthven.protocol.cut.RowBatch;
+import io.ruthven.protocol.command.Selection;
+import io.ruthven.protocol.cut.RowKey;
+import io.ruthven.protocol.feed.ChangeSink;
 import io.ruthven.protocol.wire.ErrorCode;
-import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.protocol.wire.Query;
-import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.protocol.wire.ReadKey;
+import io.ruthven.protocol.wire.ReferenceFilter;
+import io.ruthven.protocol.wire.Responder;
+import io.ruthven.rows.cut.SectionCache;
 import io.ruthven.rows.position.PositionSnapshot;
+import io.ruthven.rows.read.EntryEncoder;
+import io.ruthven.rows.read.LookupEncoder;
+import io.ruthven.rows.read.RowEncoder;
+import io.ruthven.server.read.KeptReads;
+import io.ruthven.server.read.ReadLimits;
+import io.ruthven.server.read.SliceSource;
+import io.ruthven.server.sequencer.apply.GrowthThrottle;
+import io.ruthven.runtime.Clock;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.catalog.ReferenceCatalog;
 import io.ruthven.state.catalog.RowScales;
-import java.util.Arrays;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
-import java.util.function.Supplier;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 
-/** Answers {@link Query.Rows}. The sequencer only fixes the position; a worker selects the rows from a snapshot. */
-final class RowScanner {
-    private static final int SCAN_ROW_COUNT = 8192;
+/** Answers the desk, instrument and name reads of a replica. The sequencer only fixes the position; workers encode. */
+public final class RowScanner {
+    /** A scan of rows pins a snapshot. */
+    private static final int MAX_PENDING_SCANS = 8;
 
-    private final Query.Rows query;
-    private final ReferenceCatalog reference;
-    private final ByteWriter answer = new ByteWriter();
-    private int rowCount;
+    /** The HTTP server fetches a page only once its client has taken the previous one. */
+    private static final long IDLE_TIMEOUT_NS = 30_000_000_000L;
 
-    private RowScanner(Query.Rows query, ReferenceCatalog reference) {
-        this.query = query;
-        this.reference = reference;
+    private static final long TIMER_INTERVAL_NS = 50_000_000;
+
+    private final Semaphore scanPermits = new Semaphore(MAX_PENDING_SCANS);
+    private final int replicaId;
+    private final SectionCache sections;
+    private final GrowthThrottle throttle;
+    private final KeptReads keptReads;
+    private long lastTimerNs;
+
+    /** {@code sections} are those of the cuts, so the catalogs are encoded once. */
+    public RowScanner(int replicaId, SectionCache sections, GrowthThrottle throttle, Executor workers, Clock clock) {
+        this.replicaId = replicaId;
+        this.sections = sections;
+        this.throttle = throttle;
+        keptReads = new KeptReads("replica " + replicaId, ReadLimits.fromHeap(IDLE_TIMEOUT_NS), workers, clock);
+        lastTimerNs = clock.getMonotonicNs();
     }
 
-    /** Called on the sequencer. The resulting encoder must run exactly once, on a worker. */
-    static CompletableFuture<Supplier<byte[]>> captureRows(Query.Rows query, StateMachine state) {
-        RowScanner scanner = new RowScanner(query, state.getReferenceData());
-        return state.getPositions().takeSnapshot().thenApply(snapshot -> () -> scanner.encodeSnapshot(snapshot));
+    int getPendingScanCount() {
+        return MAX_PENDING_SCANS - scanPermits.availablePermits();
     }
 
-    static void encodeRow(RowBatch rows, int row, ReferenceCatalog reference, ByteWriter writer) {
-        RowScales scales = reference.getRowScales(rows.getInstrumentId(row));
-        PositionRow.encode(
-                writer,
-                rows.getInstrumentId(row),
-                rows.getQuantity(row),
-                scales.quantityScale(),
-                rows.getCashHigh(row),
-                rows.getCashLow(row),
-                scales.cashScale());
+    void handleTimeouts(long nowNs) {
+        if (nowNs - lastTimerNs >= TIMER_INTERVAL_NS) {
+            lastTimerNs = nowNs;
+            keptReads.handleTimeouts(nowNs);
+        }
     }
 
-    private byte[] encodeSnapshot(PositionSnapshot snapshot) {
-        try (snapshot) {
-            if (query.instrumentId() != 0 && !reference.hasInstrument(query.instrumentId())) {
-                throw new RequestFailedException(
-                        ErrorCode.NOT_FOUND, "instrument " + query.instrumentId() + " is not defined");
+    void answerPages(Query.ReadPages query, Responder responder) {
+        keptReads.answerPages(query, responder);
+    }
+
+    void answerLookup(ReferenceFilter filter, StateMachine state, AnswerChannel channel) {
+        ReferenceCatalog reference = state.getReferenceData().copy();
+        channel.runOnWorker(() -> {
+            EntryEncoder encoder = LookupEncoder.ofFilter(
+                    filter,
+                    filter.table() == Query.Table.ACCOUNTS
+                            ? sections.encodeAccounts(reference.getAccounts())
+                            : sections.encodeInstruments(reference.getInstruments()));
+            ByteWriter entries = new ByteWriter();
+            int entryCount = 0;
+            while (encoder.writeNextEntry(entries)) {
+                entryCount++;
             }
-            IntPredicate accountFilter = createAccountFilter();
-            RowBatch rows = new RowBatch();
-            for (long firstRow = 0; firstRow < snapshot.getRowCount(); firstRow += SCAN_ROW_COUNT) {
-                rows.clear();
-                snapshot.copyRows(firstRow, (int) Math.min(SCAN_ROW_COUNT, snapshot.getRowCount() - firstRow), rows);
-                encodeMatchingRows(rows, accountFilter);
+            channel.sendLastFragment(new ByteWriter()
+                    .writeVarLong(entryCount)
+                    .writeRaw(entries.getArray(), 0, entries.getLength())
+                    .toByteArray());
+        });
+    }
+
+    void answerRows(Query.Rows query, StateMachine state, AnswerChannel channel) {
+        Selection.Rows selection = new Selection.Rows(query.desk(), query.instrumentId(), false);
+        ReferenceCatalog reference = state.getReferenceData().copy();
+        startScan(selection, state, channel, snapshot -> {
+            try (snapshot) {
+                EntryEncoder encoder = createEncoder(selection, snapshot, reference);
+                ByteWriter answer = new ByteWriter();
+                for (int rowCount = 1; encoder.writeNextEntry(answer); rowCount++) {
+                    Query.Rows.checkRowCount(rowCount);
+                }
+                Query.Rows.checkDesk(query.desk(), encoder.hasDeskAccount());
+                channel.sendLastFragment(answer.toByteArray());
+            } finally {
+                scanPermits.release();
             }
-            return answer.toByteArray();
+        });
+    }
+
+    void openRead(Query.OpenRead query, StateMachine state, AnswerChannel channel) {
+        ReferenceCatalog reference = state.getReferenceData().copy();
+        if (query.selection() instanceof Selection.Rows rows) {
+            startScan(
+                    rows,
+                    state,
+                    channel,
+                    snapshot -> keepRead(
+                            query,
+                            new SliceSource(0, () -> createEncoder(rows, snapshot, reference), snapshot),
+                            scanPermits::release,
+                            channel));
+        } else if (query.selection() instanceof Selection.Accounts accounts) {
+            SliceSource source = new SliceSource(
+                    0, () -> LookupEncoder.ofSelection(accounts, sections.encodeAccounts(reference.getAccounts())), null);
+            keepRead(query, source, () -> {}, channel);
         }
     }
 
-    private IntPredicate createAccountFilter() {
-        if (query.desk().isEmpty()) {
-            return accountId -> true;
-        }
-        int[] accountIds = reference.getAccounts().stream()
-                .filter(account -> account.desk().equalsIgnoreCase(query.desk()))
-                .mapToInt(Account::id)
-                .toArray();
-        if (accountIds.length == 0) {
-            throw new RequestFailedException(ErrorCode.NOT_FOUND, "no account has the desk '" + query.desk() + "'");
-        }
-        return accountId -> Arrays.binarySearch(accountIds, accountId) >= 0;
+    private void keepRead(Query.OpenRead query, SliceSource source, Runnable onEncoded, AnswerChannel channel) {
+        ReadKey key = new ReadKey(query.readId(), channel.watermark().position(), query.selection());
+        keptReads.addRead(key, channel.watermark(), 1, List.of(source), onEncoded);
+        channel.sendLastFragment(new byte[] {(byte) replicaId});
     }
 
-    private void encodeMatchingRows(RowBatch rows, IntPredicate accountFilter) {
-        for (int row = 0; row < rows.getRowCount(); row++) {
-            if ((query.instrumentId() == 0 || query.instrumentId() == rows.getInstrumentId(row))
-                    && accountFilter.test(rows.getAccountId(row))) {
-                encodeRow(rows, row, reference, answer.writeVarLong(rows.getAccountId(row)));
-                rowCount++;
-            }
+    /** {@code scan} runs on a worker. It must close the snapshot and then release one of {@link #scanPermits}. */
+    private void startScan(
+            Selection.Rows selection, StateMachine state, AnswerChannel channel, Consumer<PositionSnapshot> scan) {
+        Responder responder = channel.responder();
+        if (selection.instrumentId() != 0 && !state.getReferenceData().hasInstrument(selection.instrumentId())) {
+            responder.fail(ErrorCode.NOT_FOUND, "instrument " + selection.instrumentId() + " is not defined");
+        } else if (!throttle.allowsScan(state, getPendingScanCount())) {
+            responder.fail(ErrorCode.OVERLOADED, "the heap has no capacity for the snapshot of another scan");
+        } else if (!scanPermits.tryAcquire()) {
+            responder.fail(ErrorCode.OVERLOADED, "the limit of " + MAX_PENDING_SCANS + " scans is reached");
+        } else {
+            var unused = state.getPositions()
+                    .takeSnapshot()
+                    .thenAccept(snapshot -> channel.runOnWorker(() -> scan.accept(snapshot)));
         }
-        if (rowCount > Query.Rows.MAX_ROW_COUNT) {
-            throw new RequestFailedException(
-                    ErrorCode.FAILED_PRECONDITION,
-                    "more than " + Query.Rows.MAX_ROW_COUNT + " rows match; take a cut instead");
-        }
+    }
+
+    private EntryEncoder createEncoder(Selection.Rows selection, PositionSnapshot rows, ReferenceCatalog reference) {
+        return new RowEncoder(selection, rows, () -> sections.encodeAccounts(reference.getAccounts()), row -> {
+            RowScales scales = reference.getRowScales(RowKey.getInstrumentId(row.getKey()));
+            return ChangeSink.packScales(scales.quantityScale(), scales.cashScale());
+        });
     }
 }

@@ -1,0 +1,187 @@
+package io.ruthven.client.read;
+
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.command.MarkRead;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Selection;
+import io.ruthven.protocol.command.Selection.Accounts.Scope;
+import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.slice.Slices;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Query;
+import io.ruthven.protocol.wire.ReadBarrier;
+import io.ruthven.protocol.wire.ReadKey;
+import io.ruthven.protocol.wire.ReferenceFilter;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.protocol.wire.Response.Answer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Internal: sends each read to the servers that hold its rows or accounts. Only the client's loop may call it. */
+public final class ClusterReader {
+    private final ReadContext context;
+    private final ServerLinks links;
+    private final CopyMap copyMap;
+    private final CompletionOrder order = new CompletionOrder();
+
+    /** Whether the watermark covers everything that was acknowledged before the first account read. */
+    private boolean hasReadIndex;
+
+    public ClusterReader(ReadContext context) {
+        this.context = context;
+        links = new ServerLinks(context);
+        copyMap = new CopyMap(context);
+    }
+
+    /** Returns whether shard servers, and not the replicas, answer {@code query} in a sharded cluster. */
+    public static boolean isShardQuery(Query query) {
+        return query instanceof Query.Positions
+                || query instanceof Query.Rows
+                || (query instanceof Query.Lookup lookup && lookup.filter().table() == Query.Table.ACCOUNTS);
+    }
+
+    /** Answers {@code query} with the bytes of an unsharded replica, whatever the topology. */
+    public CompletableFuture<ReadAnswer> startQuery(Query query, long minPosition) {
+        if (!isShardQuery(query)) {
+            return context.replicas().startQuery(query, minPosition);
+        }
+        if (!context.hasShards()) {
+            return retryIfSharded(context.replicas().startQuery(query, minPosition), () -> startQuery(query, minPosition));
+        }
+        boolean needsReadIndex = query instanceof Query.Positions && !hasReadIndex;
+        return copyMap.loadMap(needsReadIndex).thenCompose(isSharded -> {
+            hasReadIndex |= needsReadIndex;
+            return isSharded
+                    ? runAtPosition(minPosition, () -> startShardQuery(query))
+                    : context.replicas().startQuery(query, minPosition);
+        });
+    }
+
+    /** Opens a read that includes every command that was acknowledged before this call. */
+    public CompletableFuture<PagedRead> openRead(Selection selection, long minPosition) {
+        if (!context.hasShards()) {
+            return retryIfSharded(openOnReplica(selection, minPosition), () -> openRead(selection, minPosition));
+        }
+        return copyMap.loadMap(false).thenCompose(isSharded -> isSharded
+                ? runAtPosition(minPosition, () -> openOnShards(selection))
+                : openOnReplica(selection, minPosition));
+    }
+
+    public void close() {
+        links.close();
+    }
+
+    private CompletableFuture<ReadAnswer> startShardQuery(Query query) {
+        if (query instanceof Query.Lookup lookup) {
+            ReferenceFilter filter = lookup.filter();
+            Scope scope = filter.includesNumericNames() ? Scope.NUMERIC_NAMES : Scope.ONLY_KEYS;
+            return openOnShards(new Selection.Accounts(filter.keys(), scope))
+                    .thenCompose(AnswerCollector::collectList);
+        }
+        return order.addRead(
+                context.getSeenPosition(),
+                query instanceof Query.Rows rows
+                        ? openOnShards(new Selection.Rows(rows.desk(), rows.instrumentId(), false))
+                                .thenCompose(AnswerCollector::collectRows)
+                        : readAccount((Query.Positions) query));
+    }
+
+    /** A client whose configuration lists no shard servers learns them from the replica that refuses its first read. */
+    private <T> CompletableFuture<T> retryIfSharded(CompletableFuture<T> read, Supplier<CompletableFuture<T>> retry) {
+        return read.exceptionallyCompose(error ->
+                RequestFailedException.fromCause(error).getCode() == ErrorCode.FAILED_PRECONDITION && context.hasShards()
+                        ? retry.get()
+                        : CompletableFuture.failedFuture(error));
+    }
+
+    private <T> CompletableFuture<T> runAtPosition(long minPosition, Supplier<CompletableFuture<T>> read) {
+        return minPosition <= context.getSeenPosition()
+                ? read.get()
+                : context.replicas().startQuery(new Query.Empty(), minPosition).thenCompose(answer -> read.get());
+    }
+
+    private CompletableFuture<ReadAnswer> readAccount(Query.Positions query) {
+        return retryOnShards(attempt -> {
+                    List<List<Integer>> copies = copyMap.getCopiesBySlice();
+                    Request.Read read = new Request.Read(
+                            new ReadBarrier(context.connector().getHistory().getWatermark(), false), query);
+                    List<Integer> slices = List.of(Slices.getSlice(query.accountId(), copies.size()));
+                    return CopyRound.startRound(
+                            links, new CopyRound.Target(slices, copies::get, unused -> read, true), attempt);
+                })
+                .thenCompose(answers -> finishAccountRead(query, answers.get(0)));
+    }
+
+    /** Only the replicas know whether the instrument of a missing row is defined. */
+    private CompletableFuture<ReadAnswer> finishAccountRead(Query.Positions query, Answer answer) {
+        context.connector().getHistory().advanceWatermark(answer.watermark());
+        ReadAnswer result = new ReadAnswer(answer.watermark(), answer.fragment());
+        return query.instrumentId() == 0 || answer.fragment().length > 0
+                ? CompletableFuture.completedFuture(result)
+                : context.replicas()
+                        .startQuery(new Query.Positions(0, query.instrumentId()), 0)
+                        .thenApply(unused -> result);
+    }
+
+    private CompletableFuture<PagedRead> openOnShards(Selection selection) {
+        return retryOnShards(attempt -> {
+                    MarkRead marker = new MarkRead(context.platform().getRandom().nextLong(), selection);
+                    return context.submitter().apply(marker).thenCompose(result -> {
+                        checkResult(result, selection);
+                        ReadKey key = new ReadKey(marker.readId(), result.position(), selection);
+                        return new CopyPages(context, links, key, copyMap.getCopiesBySlice()).openRead(attempt);
+                    });
+                })
+                .thenApply(read -> checkDesk(read, selection));
+    }
+
+    private CompletableFuture<PagedRead> openOnReplica(Selection selection, long minPosition) {
+        return Retries.runWithRetries(context, attempt -> {
+                    long readId = context.platform().getRandom().nextLong();
+                    return context.replicas()
+                            .startQuery(new Query.OpenRead(readId, selection), minPosition)
+                            .thenCompose(answer -> {
+                                ReadKey key = new ReadKey(readId, answer.position(), selection);
+                                int replicaId = new ByteReader(answer.bytes()).readUnsignedByte();
+                                return new CopyPages(context, links, key, List.of(List.of(replicaId))).openRead(attempt);
+                            });
+                })
+                .thenApply(read -> checkDesk(read, selection))
+                .exceptionallyCompose(error -> RequestFailedException.fromCause(error).getCode() == ErrorCode.MALFORMED_REQUEST
+                        ? UnpagedReads.openRead(context, selection, minPosition)
+                        : CompletableFuture.failedFuture(error));
+    }
+
+    /** A retry needs the current map, and a watermark of the current term. */
+    private <T> CompletableFuture<T> retryOnShards(Function<Retries.Attempt, CompletableFuture<T>> operation) {
+        return Retries.runWithRetries(
+                context,
+                attempt -> attempt.isRetry()
+                        ? copyMap.refreshBriefly().thenCompose(unused -> operation.apply(attempt))
+                        : operation.apply(attempt));
+    }
+
+    private static PagedRead checkDesk(PagedRead read, Selection selection) {
+        return selection instanceof Selection.Rows rows ? read.checkDesk(rows.desk()) : read;
+    }
+
+    private static void checkResult(Result result, Selection selection) {
+        if (result.isSuccess()) {
+            return;
+        }
+        ErrorCode code = switch (result.reason()) {
+            case UNKNOWN_INSTRUMENT -> ErrorCode.NOT_FOUND;
+            case FORBIDDEN -> ErrorCode.FORBIDDEN;
+            case HISTORY_CONFLICT -> ErrorCode.HISTORY_CONFLICT;
+            default -> result.status() == Status.UNKNOWN ? ErrorCode.UNAVAILABLE : ErrorCode.FAILED_PRECONDITION;
+        };
+        throw new RequestFailedException(
+                code,
+                code == ErrorCode.NOT_FOUND && selection instanceof Selection.Rows rows
+                        ? "instrument " + rows.instrumentId() + " is not defined"
+                        : "the marker of the read was not logged: " + result.reason().getDescription());
+    }
+}

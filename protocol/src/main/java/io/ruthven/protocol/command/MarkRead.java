@@ -1,0 +1,31 @@
+package io.ruthven.protocol.command;
+
+import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+
+/**
+ * Makes every copy of every slice keep its part of {@code selection} at this command's position. It changes no state.
+ * A read of rows is a marker, so only copies with the voters' digest answer it. A lookup saves those 2 KB of history.
+ *
+ * @param readId a random number, which distinguishes this read from one at the same position of another history
+ */
+public record MarkRead(long readId, Selection selection) implements Command {
+    @Override
+    public CommandType getType() {
+        return selection instanceof Selection.Rows ? CommandType.MARK_READ : CommandType.MARK_LOOKUP;
+    }
+
+    @Override
+    public void encodeBody(ByteWriter writer) {
+        selection.encode(writer.writeLong(readId));
+    }
+
+    static MarkRead decodeBody(ByteReader reader, CommandType type) {
+        MarkRead marker = new MarkRead(reader.readLong(), Selection.decode(reader));
+        if (marker.getType() != type) {
+            throw new MalformedDataException("a command of type " + type + " has the selection of " + marker.getType());
+        }
+        return marker;
+    }
+}

@@ -1,0 +1,122 @@
+package io.ruthven.shard.read;
+
+import io.ruthven.protocol.command.MarkRead;
+import io.ruthven.protocol.command.Selection;
+import io.ruthven.protocol.wire.Query;
+import io.ruthven.protocol.wire.ReadKey;
+import io.ruthven.protocol.wire.Responder;
+import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.rows.position.RowScan;
+import io.ruthven.rows.read.LookupEncoder;
+import io.ruthven.rows.read.RowEncoder;
+import io.ruthven.rows.section.IdSection;
+import io.ruthven.rows.slice.Slice;
+import io.ruthven.rows.slice.SliceSnapshot;
+import io.ruthven.runtime.Platform;
+import io.ruthven.server.read.KeptReads;
+import io.ruthven.server.read.ReadLimits;
+import io.ruthven.server.read.SliceSource;
+import io.ruthven.shard.extension.EventTask;
+import io.ruthven.shard.extension.ShardContext;
+import java.util.LinkedHashSet;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/** Takes snapshots at each {@link MarkRead}, and serves the pages of its answer. */
+final class MarkedReads {
+    private static final long IDLE_TIMEOUT_NS = 10_000_000_000L;
+    private static final long TIMER_INTERVAL_NS = 50_000_000;
+
+    /** Further markers are skipped while this many reads have snapshots of rows open. Their clients log another. */
+    private static final int MAX_SCAN_COUNT = 32;
+
+    private static final int MAX_EARLY_RELEASE_COUNT = 1024;
+
+    private final ShardContext context;
+    private final KeptReads reads;
+    private final Semaphore scanPermits = new Semaphore(MAX_SCAN_COUNT);
+
+    /** The reads that other copies completed before this server had applied their marker, oldest first. */
+    private final Set<ReadKey> earlyReleases = new LinkedHashSet<>();
+
+    private boolean isTimerRunning;
+
+    MarkedReads(ShardContext context, String serverName) {
+        this.context = context;
+        Platform platform = context.getClient().getPlatform();
+        reads = new KeptReads(
+                serverName,
+                ReadLimits.fromHeap(IDLE_TIMEOUT_NS),
+                platform.startWorkerPool("read", context.getSettings().rowThreadCount()),
+                platform.getClock());
+    }
+
+    @Nullable
+    EventTask startRead(Watermark watermark, MarkRead marker) {
+        ReadKey key = new ReadKey(marker.readId(), watermark.position(), marker.selection());
+        if (context.isReplaying() || earlyReleases.remove(key) || (key.hasRows() && !scanPermits.tryAcquire())) {
+            return null;
+        }
+        Queue<SliceSource> sources = new ConcurrentLinkedQueue<>();
+        return new EventTask() {
+            @Override
+            public void visitCopy(int slice, Slice copy) {
+                sources.add(captureCopy(slice, copy, marker.selection()));
+            }
+
+            @Override
+            public void finishEvent() {
+                reads.addRead(
+                        key, watermark, context.getSliceCount(), sources, () -> scanPermits.release(key.hasRows() ? 1 : 0));
+                if (earlyReleases.remove(key)) {
+                    reads.answerPages(Query.ReadPages.createRelease(key), (response, onCopied) -> {});
+                }
+                if (!isTimerRunning) {
+                    handleTimeouts();
+                }
+            }
+        };
+    }
+
+    void answerPages(Query.ReadPages query, Responder responder) {
+        boolean isApplied = query.key().position() <= context.getAppliedWatermark().position();
+        if (!isApplied && query.releasesRead()) {
+            earlyReleases.add(query.key());
+            if (earlyReleases.size() > MAX_EARLY_RELEASE_COUNT) {
+                earlyReleases.remove(earlyReleases.iterator().next());
+            }
+        }
+        if (isApplied || query.slices().isEmpty()) {
+            reads.answerPages(query, responder);
+        } else {
+            context.readCopy(
+                    query.slices().get(0),
+                    query.key().position(),
+                    responder,
+                    (watermark, copy) -> reads.answerPages(query, responder));
+        }
+    }
+
+    private static SliceSource captureCopy(int slice, Slice copy, Selection selection) {
+        if (selection instanceof Selection.Rows rows) {
+            SliceSnapshot snapshot = copy.takeSnapshot();
+            return new SliceSource(
+                    slice,
+                    () -> new RowEncoder(rows, snapshot.rows(), snapshot::accounts, RowScan::getScales),
+                    snapshot.rows());
+        }
+        IdSection accounts = copy.getAccounts();
+        return new SliceSource(slice, () -> LookupEncoder.ofSelection((Selection.Accounts) selection, accounts), null);
+    }
+
+    private void handleTimeouts() {
+        isTimerRunning = reads.handleTimeouts(
+                context.getClient().getPlatform().getClock().getMonotonicNs());
+        if (isTimerRunning) {
+            context.getClient().getLoop().schedule(TIMER_INTERVAL_NS, this::handleTimeouts);
+        }
+    }
+}
