@@ -54,7 +54,9 @@ final class IndexBenchmark {
         System.out.printf(
                 "heap beyond the pages: %.1f bytes per row%n",
                 (double) (measureHeap() - startBytes - store.getPageBytes()) / store.countRows());
-        measureStage("linked list of instrument 1000", () -> store.findInstrumentRows(1000).get(0).getRowCount());
+        measureStage(
+                "linked list of instrument 1000",
+                () -> store.findInstrumentRows(1000).get(0).getRowCount());
     }
 
     private void loadSlices() {
@@ -66,7 +68,9 @@ final class IndexBenchmark {
                 Slice slice = getSlice(id);
                 visitKeys(id, key -> slice.addDelta(key, 1, 9 * 256, 5, 0, 7));
             }
-            return slices.stream().mapToLong(slice -> slice.getSummary().rowCount()).sum();
+            return slices.stream()
+                    .mapToLong(slice -> slice.getSummary().rowCount())
+                    .sum();
         });
     }
 
@@ -76,8 +80,10 @@ final class IndexBenchmark {
             List<String> keys = List.of("account-" + accountCount / (round + 1));
             measureRead(
                     round == 0 ? "name, building the index" : "name",
-                    slice -> LookupEncoder.ofSelection(new Selection.Accounts(keys, Scope.ONLY_KEYS), slice.accounts()));
-            System.out.printf("heap growth: %.1f bytes per account%n", (double) (measureHeap() - startBytes) / accountCount);
+                    slice ->
+                            LookupEncoder.ofSelection(new Selection.Accounts(keys, Scope.ONLY_KEYS), slice.accounts()));
+            System.out.printf(
+                    "heap growth: %.1f bytes per account%n", (double) (measureHeap() - startBytes) / accountCount);
             measureRead(
                     "all accounts, as a lookup without an index",
                     slice -> LookupEncoder.ofSelection(new Selection.Accounts(List.of(), Scope.ALL), slice.accounts()));
@@ -97,7 +103,8 @@ final class IndexBenchmark {
                 int id = 1 + random.nextInt(accountCount);
                 getSlice(id).addDelta(RowKey.pack(id, 1), 1, 9 * 256, 1, 0, 1);
             }
-            System.out.printf("copied for 125,000 fills: %d MB%n", snapshot.rows().getCopiedBytes() >> 20);
+            System.out.printf(
+                    "copied for 125,000 fills: %d MB%n", snapshot.rows().getCopiedBytes() >> 20);
         }
     }
 
@@ -112,7 +119,9 @@ final class IndexBenchmark {
             long entryCount = 0;
             ByteWriter entry = new ByteWriter();
             for (SliceSnapshot snapshot : snapshots) {
-                for (EntryEncoder encoder = encoderFactory.apply(snapshot); encoder.writeNextEntry(entry); entry.clear()) {
+                for (EntryEncoder encoder = encoderFactory.apply(snapshot);
+                        encoder.writeNextEntry(entry);
+                        entry.clear()) {
                     entryCount++;
                 }
             }

@@ -70,17 +70,29 @@ final class ReadBenchmark {
             client.submit(createFill(drawAccountId(index), 1)).join();
             return countRows(drawAccountId(index));
         });
-        measureRead("10000 accounts", 20, 10_000 * ROWS_PER_ACCOUNT, index -> IntStream.range(0, 10_000)
-                .mapToObj(offset -> client.readPositions(drawAccountId(index + offset)))
-                .toList()
-                .stream()
-                .map(CompletableFuture::join)
-                .mapToLong(answer -> answer.value().size())
-                .sum());
-        measureRead("name", 300, ROWS_PER_ACCOUNT, index -> countRows(new NameResolver(client)
-                .resolveAccount("account-" + drawAccountId(index))
-                .join()));
-        measureRead("desk", 100, ACCOUNTS_PER_DESK * ROWS_PER_ACCOUNT, index -> countRows(new Query.Rows("desk-" + index, 0)));
+        measureRead(
+                "10000 accounts",
+                20,
+                10_000 * ROWS_PER_ACCOUNT,
+                index -> IntStream.range(0, 10_000)
+                        .mapToObj(offset -> client.readPositions(drawAccountId(index + offset)))
+                        .toList()
+                        .stream()
+                        .map(CompletableFuture::join)
+                        .mapToLong(answer -> answer.value().size())
+                        .sum());
+        measureRead(
+                "name",
+                300,
+                ROWS_PER_ACCOUNT,
+                index -> countRows(new NameResolver(client)
+                        .resolveAccount("account-" + drawAccountId(index))
+                        .join()));
+        measureRead(
+                "desk",
+                100,
+                ACCOUNTS_PER_DESK * ROWS_PER_ACCOUNT,
+                index -> countRows(new Query.Rows("desk-" + index, 0)));
         measureRead("small instrument", 100, ACCOUNT_COUNT / 1000, index -> countRows(new Query.Rows("", 2)));
         measureRead("large instrument", 5, ACCOUNT_COUNT, index -> countRows(new Query.Rows("", 1)));
     }

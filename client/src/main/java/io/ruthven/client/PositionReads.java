@@ -1,7 +1,6 @@
 package io.ruthven.client;
 
 import io.ruthven.client.config.ClusterConfig;
-import io.ruthven.client.config.ShardAddress;
 import io.ruthven.client.read.ClusterReader;
 import io.ruthven.client.read.NamedRow;
 import io.ruthven.client.read.ReadAnswer;
@@ -19,7 +18,6 @@ import io.ruthven.runtime.Platform;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /** Internal: connects the {@link ClusterReader} to the queries and commands of one client. Thread-safe. */
 public final class PositionReads {

@@ -1,7 +1,5 @@
 package io.ruthven.client;
 
-import io.ruthven.client.read.ReadStream;
-import io.ruthven.client.read.NamedRow;
 import static io.ruthven.client.ClusterSessions.createHistory;
 
 import io.ruthven.client.config.ClusterConfig;
@@ -9,6 +7,8 @@ import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.client.config.ShardAddress;
 import io.ruthven.client.cut.CutClient;
 import io.ruthven.client.history.HistoryClient;
+import io.ruthven.client.read.NamedRow;
+import io.ruthven.client.read.ReadStream;
 import io.ruthven.client.transport.BulkConnector;
 import io.ruthven.client.transport.HistoryTracker;
 import io.ruthven.protocol.ByteReader;

@@ -1,11 +1,9 @@
 package io.ruthven.http;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import io.ruthven.client.read.ReadStream;
-import io.ruthven.client.read.NamedRow;
-import io.ruthven.client.read.ClusterReader;
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.read.ClusterReader;
+import io.ruthven.client.read.NamedRow;
+import io.ruthven.client.read.ReadStream;
 import io.ruthven.csv.json.JsonFields;
 import io.ruthven.http.transport.Exchange;
 import io.ruthven.protocol.command.CommandType;
@@ -35,6 +33,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One authenticated request: its parameters and body, its access to the replica, and its response. */
@@ -139,9 +139,11 @@ final class ApiCall implements AutoCloseable {
     Response.Answer runQuery(Query query) {
         Request read = new Request.Read(new ReadBarrier(getWatermark(), true), query);
         Response.Answer answer = relay.isSharded() && ClusterReader.isShardQuery(query)
-                ? relayQuery(query, client -> client.getPositionReads()
-                        .runQuery(query)
-                        .thenApply(relayed -> new Response.Answer(relayed.watermark(), true, relayed.bytes())))
+                ? relayQuery(
+                        query,
+                        client -> client.getPositionReads()
+                                .runQuery(query)
+                                .thenApply(relayed -> new Response.Answer(relayed.watermark(), true, relayed.bytes())))
                 : openSession(Purpose.SESSION).call(read, Response.Answer.class);
         reservation.reserveMemory(MEMORY_PER_ANSWER_BYTE * answer.fragment().length);
         return answer;
@@ -159,7 +161,8 @@ final class ApiCall implements AutoCloseable {
         if (!AccessRules.allowsRequest(principal, new Request.Read(new ReadBarrier(Watermark.NONE, false), query))) {
             throw createForbidden();
         }
-        return LocalSession.awaitResult(relay.startCall(runQuery(new Query.Empty()).watermark(), operation));
+        return LocalSession.awaitResult(
+                relay.startCall(runQuery(new Query.Empty()).watermark(), operation));
     }
 
     ClusterRelay getRelay() {
@@ -218,7 +221,8 @@ final class ApiCall implements AutoCloseable {
     private ApiException createForbidden() {
         return new ApiException(
                 ErrorCode.FORBIDDEN,
-                "role " + principal.role() + " of principal " + principal.name() + " does not allow this request");
+                "principal " + principal.name() + " has role " + principal.role()
+                        + ", which does not allow this request");
     }
 
     void setHeader(String name, String value) {
@@ -231,7 +235,8 @@ final class ApiCall implements AutoCloseable {
 
     /** Sends {@code body} in chunks, so that it is never in memory as a whole. A failure aborts the response. */
     void streamJson(Object body) throws IOException {
-        OutputStream output = new BufferedOutputStream(startResponse(JSON, Exchange.UNKNOWN_LENGTH), STREAM_BUFFER_BYTES);
+        OutputStream output =
+                new BufferedOutputStream(startResponse(JSON, Exchange.UNKNOWN_LENGTH), STREAM_BUFFER_BYTES);
         Json.writeValue(output, body);
         output.close();
     }

@@ -1,8 +1,5 @@
 package io.ruthven.http;
 
-import org.jspecify.annotations.Nullable;
-import io.ruthven.protocol.slice.SliceRange;
-import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.client.HistoryToken;
 import io.ruthven.csv.json.JsonFields;
 import io.ruthven.protocol.ByteReader;
@@ -16,7 +13,9 @@ import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.CutPage;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.cut.CutManifest;
+import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.handshake.Purpose;
+import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.protocol.wire.ClientSequence;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
@@ -32,6 +31,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Cut creation, listing and download. */
 final class CutEndpoints {
@@ -42,7 +42,12 @@ final class CutEndpoints {
 
     /** {@code byteCount} is null in format 2, whose length only its pieces tell. */
     record CreatedBody(
-            UUID clusterId, long position, String requestId, long rowCount, String checksum, @Nullable Long byteCount) {}
+            UUID clusterId,
+            long position,
+            String requestId,
+            long rowCount,
+            String checksum,
+            @Nullable Long byteCount) {}
 
     record ListBody(UUID clusterId, long position, long term, long retainedCount, List<CutBody> cuts) {}
 
@@ -115,7 +120,10 @@ final class CutEndpoints {
             }
             return position.isPresent()
                     ? new CreatePastCut(requestId, Long.parseLong(position.get()))
-                    : new CreateCut(requestId, marksVersion.orElse(""), call.getRelay().isSharded() ? CutRoot.FORMAT_VERSION : CreateCut.FORMAT_VERSION);
+                    : new CreateCut(
+                            requestId,
+                            marksVersion.orElse(""),
+                            call.getRelay().isSharded() ? CutRoot.FORMAT_VERSION : CreateCut.FORMAT_VERSION);
         } catch (NumberFormatException e) {
             throw body.createError("at_position '" + position.orElse("") + "' is not an integer");
         } catch (IllegalArgumentException e) {
@@ -188,7 +196,8 @@ final class CutEndpoints {
     private static SliceRange parseSlices(ApiCall call, int sliceCount) {
         SliceRange all = SliceRange.ofAll(sliceCount);
         try {
-            SliceRange slices = call.findParameter("slices").map(SliceRange::parse).orElse(all);
+            SliceRange slices =
+                    call.findParameter("slices").map(SliceRange::parse).orElse(all);
             if (slices.last() >= sliceCount) {
                 throw new ApiException(
                         ErrorCode.NOT_FOUND, "slices " + slices + " do not exist; the cut has slices " + all);

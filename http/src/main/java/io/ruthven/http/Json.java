@@ -1,7 +1,7 @@
 package io.ruthven.http;
 
-import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.csv.json.JsonFields;
+import io.ruthven.protocol.wire.RequestFailedException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;

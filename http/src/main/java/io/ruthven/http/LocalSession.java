@@ -1,12 +1,12 @@
 package io.ruthven.http;
 
-import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.handshake.HandshakeMessage;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Frame;
 import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.runtime.Connection;
 import io.ruthven.runtime.ConnectionHandler;

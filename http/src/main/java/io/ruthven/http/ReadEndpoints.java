@@ -1,13 +1,9 @@
 package io.ruthven.http;
 
-import java.util.Iterator;
-import java.util.stream.Stream;
-import io.ruthven.client.read.ReadStream;
 import io.ruthven.client.read.NamedRow;
+import io.ruthven.client.read.ReadStream;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.EpochMicros;
-import io.ruthven.protocol.command.Account;
-import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.number.Decimals;
@@ -18,8 +14,10 @@ import io.ruthven.protocol.wire.Watermark;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Positions and source statistics. */

@@ -1,10 +1,10 @@
 package io.ruthven.http;
 
+import io.ruthven.http.transport.Exchange;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.protocol.wire.Watermark;
-import io.ruthven.http.transport.Exchange;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.concurrent.CompletableFuture;
@@ -59,7 +59,8 @@ final class RelayedCut {
             rowCount += countRows(++lastSlice);
         }
         SliceRange window = new SliceRange(firstSlice, lastSlice);
-        return call.getRelay().startCall(watermark, client -> client.getCutClient().getCut(root.position(), window));
+        return call.getRelay()
+                .startCall(watermark, client -> client.getCutClient().getCut(root.position(), window));
     }
 
     private long countRows(int slice) {

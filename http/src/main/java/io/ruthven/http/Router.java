@@ -1,10 +1,10 @@
 package io.ruthven.http;
 
-import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.csv.json.JsonInputException;
 import io.ruthven.http.transport.Exchange;
 import io.ruthven.protocol.command.InvalidCommandException;
 import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.server.process.ReplicaProcess;
 import io.ruthven.server.security.Principal;
 import io.ruthven.server.security.PrincipalFile;

@@ -1,8 +1,5 @@
 package io.ruthven.server;
 
-import io.ruthven.protocol.wire.ReadKey;
-import io.ruthven.protocol.command.MarkRead;
-import io.ruthven.protocol.command.Selection;
 import static io.ruthven.server.InProcessCluster.ADMINISTRATOR;
 import static io.ruthven.server.InProcessCluster.GATEWAY;
 import static io.ruthven.server.InProcessCluster.GATEWAY_SOURCE;
@@ -20,15 +17,18 @@ import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Group;
+import io.ruthven.protocol.command.MarkRead;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.ReleaseCut;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Selection;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.history.HistoryFilter;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.ReadBarrier;
+import io.ruthven.protocol.wire.ReadKey;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.server.security.Principal;
@@ -72,7 +72,9 @@ class AuthorizationTest {
                 Arguments.of(new Request.GetCutPart(1, 0), List.of(Role.READER, Role.REPLICA)),
                 Arguments.of(new Request.GetCutManifest(1), List.of(Role.READER, Role.REPLICA)),
                 Arguments.of(createRead(new Query.OpenRead(1, ROWS)), List.of(Role.READER)),
-                Arguments.of(createRead(Query.ReadPages.createRelease(new ReadKey(1, 1, ROWS))), List.of(Role.READER, Role.REPLICA)),
+                Arguments.of(
+                        createRead(Query.ReadPages.createRelease(new ReadKey(1, 1, ROWS))),
+                        List.of(Role.READER, Role.REPLICA)),
                 Arguments.of(new Request.GetReadIndex(), List.of()),
                 Arguments.of(new Request.RequestCheckpoint(), List.of()),
                 Arguments.of(new Request.SubscribeToLog(0), List.of()),
@@ -95,7 +97,9 @@ class AuthorizationTest {
                         new Cancel(CLUSTER.createFill(GATEWAY_SOURCE + 1).id(), foreignFill.id()), administratorOnly),
                 Arguments.of(new CreateCut("request", ""), List.of(Role.ADMINISTRATOR, Role.READER)),
                 Arguments.of(new MarkRead(1, ROWS), List.of(Role.ADMINISTRATOR, Role.READER, Role.REPLICA)),
-                Arguments.of(new MarkRead(1, new Selection.Accounts(List.of("a"), Selection.Accounts.Scope.ONLY_KEYS)), List.of(Role.ADMINISTRATOR, Role.READER, Role.REPLICA, Role.GATEWAY)),
+                Arguments.of(
+                        new MarkRead(1, new Selection.Accounts(List.of("a"), Selection.Accounts.Scope.ONLY_KEYS)),
+                        List.of(Role.ADMINISTRATOR, Role.READER, Role.REPLICA, Role.GATEWAY)),
                 Arguments.of(new ReleaseCut(1), administratorOnly),
                 Arguments.of(new PutAccount(new Account(2, "other", "")), administratorOnly),
                 Arguments.of(new Split(FillId.ofBackOffice(TRADE_DATE, "split"), 1, 2, 1, "reason"), administratorOnly),

@@ -130,7 +130,9 @@ class KeptReadsTest {
                 "server", new ReadLimits(maxKeptBytes, READ_AHEAD_BYTES, 100_000, IDLE_TIMEOUT_NS), tasks::add, clock);
         SliceSnapshot snapshot = slice.takeSnapshot();
         SliceSource source = new SliceSource(
-                0, () -> new RowEncoder(SELECTION, snapshot.rows(), snapshot::accounts, RowScan::getScales), snapshot.rows());
+                0,
+                () -> new RowEncoder(SELECTION, snapshot.rows(), snapshot::accounts, RowScan::getScales),
+                snapshot.rows());
         openSnapshotCount++;
         reads.addRead(KEY, new Watermark(KEY.position(), 1), SLICE_COUNT, List.of(source), () -> openSnapshotCount--);
         runTasks();
@@ -146,11 +148,13 @@ class KeptReadsTest {
     private static void assertNotFound(Response response) {
         assertThat(response)
                 .isInstanceOfSatisfying(
-                        Response.Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.NOT_FOUND));
+                        Response.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.NOT_FOUND));
     }
 
     private ReadPage fetchPage(KeptReads reads, int pageIndex) {
-        Response.Answer answer = (Response.Answer) sendQuery(reads, new Query.ReadPages(KEY, List.of(0), pageIndex, false));
+        Response.Answer answer =
+                (Response.Answer) sendQuery(reads, new Query.ReadPages(KEY, List.of(0), pageIndex, false));
         return ReadPage.decodeAll(answer.fragment()).get(0);
     }
 

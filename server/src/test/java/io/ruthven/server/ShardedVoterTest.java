@@ -1,7 +1,5 @@
 package io.ruthven.server;
 
-import io.ruthven.protocol.wire.Watermark;
-import io.ruthven.protocol.wire.ReadBarrier;
 import static io.ruthven.server.InProcessCluster.GATEWAY;
 import static io.ruthven.server.InProcessCluster.GATEWAY_SOURCE;
 import static io.ruthven.server.InProcessCluster.READER;
@@ -29,8 +27,10 @@ import io.ruthven.protocol.slice.SlicePiece;
 import io.ruthven.protocol.slice.SliceSummary;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
+import io.ruthven.protocol.wire.ReadBarrier;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
+import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.runtime.Platform;
 import io.ruthven.runtime.nio.NioPlatform;
 import io.ruthven.runtime.nio.PortReservation;

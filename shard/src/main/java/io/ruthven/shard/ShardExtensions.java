@@ -1,8 +1,8 @@
 package io.ruthven.shard;
 
-import io.ruthven.shard.read.ShardReads;
 import io.ruthven.shard.extension.ShardContext;
 import io.ruthven.shard.extension.ShardExtension;
+import io.ruthven.shard.read.ShardReads;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -8,7 +8,6 @@ import io.ruthven.protocol.command.DismissPending;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
-import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.simulator.cluster.SimulatedClient;
 import io.ruthven.simulator.cluster.SimulatedCluster;
@@ -90,7 +89,9 @@ public final class FinalAudit {
     private void auditReplica(SimulatedReplica replica) {
         SimulatedClient client = cluster.startClient(ClientSettings.DEFAULT.withReplica(replica.getId()));
         if (cluster.awaitResult(client.readPositions(1, 0, 0)).isEmpty()
-                && !(cluster.isSharded() && client.getLastErrorCode() == ErrorCode.FAILED_PRECONDITION)) {
+                || (!cluster.getModel().isVersion1()
+                        && cluster.awaitResult(client.streamRows(new Query.Rows("", 0)))
+                                .isEmpty())) {
             throw new AssertionError("no progress: a read failed at " + replica);
         }
         ReferenceModel model = cluster.getModel();

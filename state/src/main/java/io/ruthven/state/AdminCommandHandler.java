@@ -1,7 +1,5 @@
 package io.ruthven.state;
 
-import io.ruthven.protocol.command.Selection;
-import io.ruthven.protocol.command.MarkRead;
 import io.ruthven.protocol.command.AdvanceLogTime;
 import io.ruthven.protocol.command.AssignCopy;
 import io.ruthven.protocol.command.BindIdRecipe;
@@ -25,6 +23,7 @@ import io.ruthven.protocol.command.FreezeDates;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.HeaderReport;
 import io.ruthven.protocol.command.InvalidCommandException;
+import io.ruthven.protocol.command.MarkRead;
 import io.ruthven.protocol.command.MarksChunk;
 import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.PutAccount;
@@ -36,6 +35,7 @@ import io.ruthven.protocol.command.ReleaseCut;
 import io.ruthven.protocol.command.Resend;
 import io.ruthven.protocol.command.RestoreMarks;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Selection;
 import io.ruthven.protocol.command.SetRetention;
 import io.ruthven.protocol.command.SliceReport;
 import io.ruthven.protocol.command.StartSharding;

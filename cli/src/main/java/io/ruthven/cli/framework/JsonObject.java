@@ -1,6 +1,5 @@
 package io.ruthven.cli.framework;
 
-import java.util.Iterator;
 import io.ruthven.client.file.OutputFile;
 import io.ruthven.export.OrderedPipeline;
 import java.io.ByteArrayOutputStream;
@@ -11,6 +10,7 @@ import java.io.Writer;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;

@@ -9,7 +9,6 @@ import io.ruthven.cli.query.ClusterReferences;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.file.OutputFile;
 import io.ruthven.client.history.HistoryClient;
-import io.ruthven.csv.booking.ReferenceIndex;
 import io.ruthven.eod.DateLocator;
 import io.ruthven.eod.JobContext;
 import io.ruthven.eod.history.EntryFields;

@@ -61,12 +61,8 @@ public final class ChangesCommand extends ClientCommand {
         if (afterPosition < 0 || afterPosition > lastPosition) {
             throw new UsageException("--after must be neither negative nor above --until, but is " + afterPosition);
         }
-        int accountId = account == null
-                ? 0
-                : ClusterReferences.resolveAccount(client, account);
-        int instrumentId = instrument == null
-                ? 0
-                : ClusterReferences.resolveInstrument(client, instrument);
+        int accountId = account == null ? 0 : ClusterReferences.resolveAccount(client, account);
+        int instrumentId = instrument == null ? 0 : ClusterReferences.resolveInstrument(client, instrument);
         try {
             return new ChangeSubscription(
                     afterPosition,

@@ -1,11 +1,11 @@
 package io.ruthven.cli.query;
 
-import java.util.List;
 import io.ruthven.cli.framework.UsageException;
 import io.ruthven.client.NameResolver;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.csv.booking.ReferenceIndex;
 import java.math.BigInteger;
+import java.util.List;
 
 /** Resolves names against the cluster's reference data, which is fetched only if a name occurs. */
 public final class ClusterReferences {
@@ -28,12 +28,22 @@ public final class ClusterReferences {
 
     /** Resolves the value of {@code --account}, and fetches only the accounts that it may stand for. */
     public static int resolveAccount(RuthvenClient client, String value) {
-        return resolveOption("--account", value, ReferenceIndex.ofAccounts(() -> new NameResolver(client).selectAccounts(listKeys(value), false).join()));
+        return resolveOption(
+                "--account",
+                value,
+                ReferenceIndex.ofAccounts(() -> new NameResolver(client)
+                        .selectAccounts(listKeys(value), false)
+                        .join()));
     }
 
     /** Does the same for {@code --instrument}. */
     public static int resolveInstrument(RuthvenClient client, String value) {
-        return resolveOption("--instrument", value, ReferenceIndex.ofInstruments(() -> new NameResolver(client).selectInstruments(listKeys(value), false).join()));
+        return resolveOption(
+                "--instrument",
+                value,
+                ReferenceIndex.ofInstruments(() -> new NameResolver(client)
+                        .selectInstruments(listKeys(value), false)
+                        .join()));
     }
 
     private static List<String> listKeys(String value) {

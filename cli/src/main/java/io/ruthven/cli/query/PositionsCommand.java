@@ -1,21 +1,20 @@
 package io.ruthven.cli.query;
 
-import java.util.Iterator;
-import io.ruthven.client.read.ReadStream;
-import io.ruthven.client.read.NamedRow;
 import io.ruthven.cli.framework.ClientCommand;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.UsageException;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.Versioned;
+import io.ruthven.client.read.NamedRow;
+import io.ruthven.client.read.ReadStream;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.RequestFailedException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -46,7 +45,8 @@ public final class PositionsCommand extends ClientCommand {
             throw new UsageException(
                     "expected --account, --desk or --instrument; only --instrument combines with another");
         }
-        int instrumentId = instrument == null ? ALL_INSTRUMENTS : ClusterReferences.resolveInstrument(client, instrument);
+        int instrumentId =
+                instrument == null ? ALL_INSTRUMENTS : ClusterReferences.resolveInstrument(client, instrument);
         if (account == null) {
             try (ReadStream<NamedRow> rows =
                     awaitRead(client.openPositions(new Query.Rows(desk, instrumentId), minPosition))) {
@@ -57,7 +57,11 @@ public final class PositionsCommand extends ClientCommand {
                     client.readPositions(ClusterReferences.resolveAccount(client, account), instrumentId, minPosition));
             printResult(new JsonObject()
                     .put("position", answer.position())
-                    .put("rows", answer.value().stream().map(PositionsCommand::describeRow).toList()));
+                    .put(
+                            "rows",
+                            answer.value().stream()
+                                    .map(PositionsCommand::describeRow)
+                                    .toList()));
         }
         return ExitStatus.SUCCESS;
     }
@@ -70,7 +74,9 @@ public final class PositionsCommand extends ClientCommand {
                         .put("account_name", named.accountName())
                         .put("symbol", named.symbol()))
                 .iterator();
-        printResult(new JsonObject().put("position", stream.getWatermark().position()).put("rows", rows));
+        printResult(new JsonObject()
+                .put("position", stream.getWatermark().position())
+                .put("rows", rows));
     }
 
     /** An undefined ID is wrong usage, as an undefined name is. */

@@ -11,8 +11,9 @@ import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutFile;
 import io.ruthven.protocol.slice.SliceRange;
 import java.io.ByteArrayInputStream;
-import java.io.IOException;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -39,7 +40,8 @@ class ShardedReadsTest {
     private static final int ACCOUNT_COUNT = 30_000;
 
     private static final int LEARNER_ID = 2;
-    private static final HttpClient HTTP = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private static final HttpClient HTTP =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
     @TempDir
     static Path directory;
@@ -49,11 +51,15 @@ class ShardedReadsTest {
 
     @BeforeAll
     static void startClusters() throws IOException {
-        LocalClusterSettings settings = LocalClusterSettings.DEFAULT.withReplicaCount(1).withLearnerCount(1);
-        sharded = ClusterFixture.start(Files.createDirectory(directory.resolve("sharded")), settings.withShardCount(3).withSliceCount(2));
+        LocalClusterSettings settings =
+                LocalClusterSettings.DEFAULT.withReplicaCount(1).withLearnerCount(1);
+        sharded = ClusterFixture.start(
+                Files.createDirectory(directory.resolve("sharded")),
+                settings.withShardCount(3).withSliceCount(2));
         unsharded = ClusterFixture.start(Files.createDirectory(directory.resolve("unsharded")), settings);
         for (ClusterFixture cluster : List.of(sharded, unsharded)) {
-            cluster.loadCsv("instruments", "instrument_id,symbol,multiplier\n1,ES,1\n2,NQ,20\n3,FLAT,1\n").assertExitStatus(0);
+            cluster.loadCsv("instruments", "instrument_id,symbol,multiplier\n1,ES,1\n2,NQ,20\n3,FLAT,1\n")
+                    .assertExitStatus(0);
             cluster.loadCsv(
                             "accounts",
                             "account_id,name,desk\n40001,twin,empty\n40002,twin,\n40003,12,\n"
@@ -108,7 +114,8 @@ class ShardedReadsTest {
 
     @Test
     void tableHasOneHeaderAndEveryRow() {
-        List<String> lines = sharded.runCommand("positions", "--instrument=ES").out().lines().toList();
+        List<String> lines =
+                sharded.runCommand("positions", "--instrument=ES").out().lines().toList();
 
         assertThat(lines).hasSize(3 + ACCOUNT_COUNT);
         assertThat(lines.get(2).strip()).matches("account_id +instrument_id +quantity +cash +account_name +symbol");
@@ -147,25 +154,35 @@ class ShardedReadsTest {
     void gatewayReadsAnAccountByNameButNoDesk() {
         String config = "--config=" + getGatewayConfig(sharded);
 
-        assertThat(CommandResult.runJson("positions", "--account=Société 7", config, "--json").get("rows")).hasSize(2);
-        assertThat(CommandResult.runCommand("positions", "--desk=desk7", config).assertExitStatus(1).err())
+        assertThat(CommandResult.runJson("positions", "--account=Société 7", config, "--json")
+                        .get("rows"))
+                .hasSize(2);
+        assertThat(CommandResult.runCommand("positions", "--desk=desk7", config)
+                        .assertExitStatus(1)
+                        .err())
                 .contains("forbidden");
     }
 
     @Test
     void httpTakesACutAndDownloadsItWholeOrBySlices() throws IOException {
-        JsonNode created = JsonMapper.shared().readTree(sendRequest(sharded, LEARNER_ID, false, "/v1/cuts", "{}").body());
+        JsonNode created = JsonMapper.shared()
+                .readTree(sendRequest(sharded, LEARNER_ID, false, "/v1/cuts", "{}")
+                        .body());
         String path = "/v1/cuts/" + created.get("position");
         Path file = directory.resolve("whole.cut");
         sharded.runJson("cut", "get", created.get("position"), "--output", file);
 
         assertThat(created.get("row_count").asInt()).isEqualTo(ACCOUNT_COUNT + 1);
-        assertThat(file).hasBinaryContent(sendRequest(sharded, 1, false, path, "").body());
-        Cut slice = CutFile.readSlices(new ByteArrayInputStream(sendRequest(sharded, LEARNER_ID, false, path + "?slices=1", "").body()));
+        assertThat(file)
+                .hasBinaryContent(sendRequest(sharded, 1, false, path, "").body());
+        Cut slice = CutFile.readSlices(new ByteArrayInputStream(
+                sendRequest(sharded, LEARNER_ID, false, path + "?slices=1", "").body()));
         assertThat(slice.getSlices()).isEqualTo(new SliceRange(1, 1));
         assertThat(slice.getChecksum()).isEqualTo(created.get("checksum").asString());
-        assertThat(sendRequest(sharded, 1, false, path + "?slices=1-2", "").statusCode()).isEqualTo(404);
-        assertThat(sendRequest(sharded, 1, false, path + "?slices=x", "").statusCode()).isEqualTo(400);
+        assertThat(sendRequest(sharded, 1, false, path + "?slices=1-2", "").statusCode())
+                .isEqualTo(404);
+        assertThat(sendRequest(sharded, 1, false, path + "?slices=x", "").statusCode())
+                .isEqualTo(400);
         assertThat(sendRequest(sharded, 1, true, path, "").statusCode()).isEqualTo(403);
 
         ByteArrayOutputStream portions = new ByteArrayOutputStream();
@@ -180,15 +197,20 @@ class ShardedReadsTest {
         Path file = directory.resolve("unsharded.cut");
         JsonNode created = unsharded.runJson("cut", "create", "--cut-format=2", "--output", file);
 
-        assertThat(file).hasBinaryContent(sendRequest(unsharded, 1, false, "/v1/cuts/" + created.get("position"), "").body());
+        assertThat(file)
+                .hasBinaryContent(sendRequest(unsharded, 1, false, "/v1/cuts/" + created.get("position"), "")
+                        .body());
     }
 
     /** Sends a POST unless {@code body} is empty. */
     private static HttpResponse<byte[]> sendRequest(
             ClusterFixture cluster, int replicaId, boolean isGateway, String path, String body) {
-        ClusterConfig config = ClusterConfig.load(isGateway ? getGatewayConfig(cluster) : cluster.getCluster().getConfigFile());
+        ClusterConfig config = ClusterConfig.load(
+                isGateway ? getGatewayConfig(cluster) : cluster.getCluster().getConfigFile());
+        InetSocketAddress address =
+                ClusterConfig.load(cluster.getCluster().getConfigFile()).getHttpAddress(replicaId);
         HttpRequest request = HttpRequest.newBuilder(
-                        URI.create("http://" + ReplicaAddress.formatAddress(config.getHttpAddress(replicaId)) + path))
+                        URI.create("http://" + ReplicaAddress.formatAddress(address) + path))
                 .header("Authorization", "Bearer " + config.getToken().secret())
                 .header("Content-Type", "application/json")
                 .method(body.isEmpty() ? "GET" : "POST", HttpRequest.BodyPublishers.ofString(body))

@@ -49,7 +49,8 @@ public final class ClusterReader {
             return context.replicas().startQuery(query, minPosition);
         }
         if (!context.hasShards()) {
-            return retryIfSharded(context.replicas().startQuery(query, minPosition), () -> startQuery(query, minPosition));
+            return retryIfSharded(
+                    context.replicas().startQuery(query, minPosition), () -> startQuery(query, minPosition));
         }
         boolean needsReadIndex = query instanceof Query.Positions && !hasReadIndex;
         return copyMap.loadMap(needsReadIndex).thenCompose(isSharded -> {
@@ -65,9 +66,10 @@ public final class ClusterReader {
         if (!context.hasShards()) {
             return retryIfSharded(openOnReplica(selection, minPosition), () -> openRead(selection, minPosition));
         }
-        return copyMap.loadMap(false).thenCompose(isSharded -> isSharded
-                ? runAtPosition(minPosition, () -> openOnShards(selection))
-                : openOnReplica(selection, minPosition));
+        return copyMap.loadMap(false)
+                .thenCompose(isSharded -> isSharded
+                        ? runAtPosition(minPosition, () -> openOnShards(selection))
+                        : openOnReplica(selection, minPosition));
     }
 
     public void close() {
@@ -78,8 +80,7 @@ public final class ClusterReader {
         if (query instanceof Query.Lookup lookup) {
             ReferenceFilter filter = lookup.filter();
             Scope scope = filter.includesNumericNames() ? Scope.NUMERIC_NAMES : Scope.ONLY_KEYS;
-            return openOnShards(new Selection.Accounts(filter.keys(), scope))
-                    .thenCompose(AnswerCollector::collectList);
+            return openOnShards(new Selection.Accounts(filter.keys(), scope)).thenCompose(AnswerCollector::collectList);
         }
         return order.addRead(
                 context.getSeenPosition(),
@@ -91,8 +92,9 @@ public final class ClusterReader {
 
     /** A client whose configuration lists no shard servers learns them from the replica that refuses its first read. */
     private <T> CompletableFuture<T> retryIfSharded(CompletableFuture<T> read, Supplier<CompletableFuture<T>> retry) {
-        return read.exceptionallyCompose(error ->
-                RequestFailedException.fromCause(error).getCode() == ErrorCode.FAILED_PRECONDITION && context.hasShards()
+        return read.exceptionallyCompose(
+                error -> RequestFailedException.fromCause(error).getCode() == ErrorCode.FAILED_PRECONDITION
+                                && context.hasShards()
                         ? retry.get()
                         : CompletableFuture.failedFuture(error));
     }
@@ -128,7 +130,8 @@ public final class ClusterReader {
 
     private CompletableFuture<PagedRead> openOnShards(Selection selection) {
         return retryOnShards(attempt -> {
-                    MarkRead marker = new MarkRead(context.platform().getRandom().nextLong(), selection);
+                    MarkRead marker =
+                            new MarkRead(context.platform().getRandom().nextLong(), selection);
                     return context.submitter().apply(marker).thenCompose(result -> {
                         checkResult(result, selection);
                         ReadKey key = new ReadKey(marker.readId(), result.position(), selection);
@@ -146,13 +149,15 @@ public final class ClusterReader {
                             .thenCompose(answer -> {
                                 ReadKey key = new ReadKey(readId, answer.position(), selection);
                                 int replicaId = new ByteReader(answer.bytes()).readUnsignedByte();
-                                return new CopyPages(context, links, key, List.of(List.of(replicaId))).openRead(attempt);
+                                return new CopyPages(context, links, key, List.of(List.of(replicaId)))
+                                        .openRead(attempt);
                             });
                 })
                 .thenApply(read -> checkDesk(read, selection))
-                .exceptionallyCompose(error -> RequestFailedException.fromCause(error).getCode() == ErrorCode.MALFORMED_REQUEST
-                        ? UnpagedReads.openRead(context, selection, minPosition)
-                        : CompletableFuture.failedFuture(error));
+                .exceptionallyCompose(
+                        error -> RequestFailedException.fromCause(error).getCode() == ErrorCode.MALFORMED_REQUEST
+                                ? UnpagedReads.openRead(context, selection, minPosition)
+                                : CompletableFuture.failedFuture(error));
     }
 
     /** A retry needs the current map, and a watermark of the current term. */
@@ -182,6 +187,7 @@ public final class ClusterReader {
                 code,
                 code == ErrorCode.NOT_FOUND && selection instanceof Selection.Rows rows
                         ? "instrument " + rows.instrumentId() + " is not defined"
-                        : "the marker of the read was not logged: " + result.reason().getDescription());
+                        : "the marker of the read was not logged: "
+                                + result.reason().getDescription());
     }
 }

@@ -1,7 +1,6 @@
 package io.ruthven.client.read;
 
 import io.ruthven.client.config.ShardAddress;
-import java.util.stream.Collectors;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.slice.SliceMap;
 import io.ruthven.protocol.wire.Query;
@@ -9,6 +8,7 @@ import io.ruthven.protocol.wire.RequestFailedException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A client's copy of the slice map. Loading it also brings the client's watermark up to date. */
@@ -48,7 +48,8 @@ final class CopyMap {
     CompletableFuture<Boolean> refreshBriefly() {
         CompletableFuture<Boolean> result = new CompletableFuture<>();
         var unused = (request == null || request.isDone() ? requestMap() : request).whenComplete((value, error) -> {
-            if (error == null || RequestFailedException.fromCause(error).getCode().isRetryable()) {
+            if (error == null
+                    || RequestFailedException.fromCause(error).getCode().isRetryable()) {
                 result.complete(isSharded);
             } else {
                 result.completeExceptionally(error);
@@ -62,7 +63,9 @@ final class CopyMap {
         requestedNs = context.getNowNs();
         request = context.replicas().startQuery(new Query.SliceMap(), 0).thenApply(answer -> {
             SliceMap map = SliceMap.decode(new ByteReader(answer.bytes()));
-            Set<Integer> knownIds = context.shardsGetter().get().stream().map(ShardAddress::getId).collect(Collectors.toSet());
+            Set<Integer> knownIds = context.shardsGetter().get().stream()
+                    .map(ShardAddress::getId)
+                    .collect(Collectors.toSet());
             copiesBySlice = map.rankCopies().stream()
                     .map(copies -> copies.stream().filter(knownIds::contains).toList())
                     .toList();

@@ -117,7 +117,9 @@ final class CopyRound {
     }
 
     private void recordFailure(Failure latest) {
-        if (failure.message().isEmpty() || latest.code().isRetryable() || !failure.code().isRetryable()) {
+        if (failure.message().isEmpty()
+                || latest.code().isRetryable()
+                || !failure.code().isRetryable()) {
             failure = latest;
         }
     }

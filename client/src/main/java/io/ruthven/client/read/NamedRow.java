@@ -9,4 +9,5 @@ import org.jspecify.annotations.Nullable;
  * @param accountName as it was at the position of the read
  * @param symbol as it is now; null if the instrument has been retired since
  */
-public record NamedRow(PositionRow row, String accountName, @Nullable String symbol) {}
+public record NamedRow(
+        PositionRow row, String accountName, @Nullable String symbol) {}

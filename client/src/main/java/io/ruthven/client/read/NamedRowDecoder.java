@@ -50,8 +50,10 @@ final class NamedRowDecoder {
                     new ByteReader(answer)
                             .readList(Instrument::decode)
                             .forEach(instrument -> symbols.put(instrument.id(), instrument.symbol()));
-                    rows.replaceAll(named ->
-                            new NamedRow(named.row(), named.accountName(), symbols.get(named.row().instrumentId())));
+                    rows.replaceAll(named -> new NamedRow(
+                            named.row(),
+                            named.accountName(),
+                            symbols.get(named.row().instrumentId())));
                     return rows;
                 });
     }

@@ -1,9 +1,9 @@
 package io.ruthven.client.read;
 
-import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.ReadPage;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Watermark;
@@ -26,7 +26,8 @@ public final class PagedRead {
     private final PageSource source;
     private final Executor executor;
     private final boolean hasDeskAccount;
-    private final Queue<SliceCursor> cursors = new PriorityQueue<>(Comparator.comparingLong(cursor -> cursor.accountId));
+    private final Queue<SliceCursor> cursors =
+            new PriorityQueue<>(Comparator.comparingLong(cursor -> cursor.accountId));
 
     /** The cursor that has left {@link #cursors} until its next page arrives. */
     private @Nullable SliceCursor waitingCursor;

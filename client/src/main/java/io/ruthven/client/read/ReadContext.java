@@ -1,14 +1,13 @@
 package io.ruthven.client.read;
 
 import io.ruthven.client.config.ShardAddress;
-import java.util.List;
 import io.ruthven.client.transport.BulkConnector;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
-import java.util.Set;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;

@@ -79,7 +79,8 @@ final class Retries<T> {
                     ErrorCode.UNAVAILABLE,
                     "the read failed for " + context.timeoutNs() / 1_000_000 + " ms: " + failure.getMessage()));
         } else {
-            context.loop().schedule(delayNs, () -> startAttempt(attempt.timeoutNs * (attempt.hasTimedOut ? 2 : 1), true));
+            context.loop()
+                    .schedule(delayNs, () -> startAttempt(attempt.timeoutNs * (attempt.hasTimedOut ? 2 : 1), true));
             delayNs = Math.min(2 * delayNs, MAX_DELAY_NS);
         }
     }

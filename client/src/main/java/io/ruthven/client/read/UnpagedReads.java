@@ -56,8 +56,10 @@ final class UnpagedReads implements PageSource {
         while (rows.hasRemaining()) {
             int start = rows.getOffset();
             PositionRow row = PositionRow.decode(rows.readVarInt(Integer.MAX_VALUE), rows);
-            addEntry(entries, entry -> entry.writeRaw(rows.getArray(), start, rows.getOffset() - start)
-                    .writeString(names.getOrDefault(row.accountId(), "")));
+            addEntry(
+                    entries,
+                    entry -> entry.writeRaw(rows.getArray(), start, rows.getOffset() - start)
+                            .writeString(names.getOrDefault(row.accountId(), "")));
         }
     }
 

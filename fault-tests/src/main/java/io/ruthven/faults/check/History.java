@@ -17,6 +17,7 @@ public record History(
         Iterable<Outcome> outcomes,
         List<Frontier> frontiers,
         List<Read> reads,
+        List<Scan> scans,
         List<Cut> cuts,
         List<Refetch> refetches,
         List<MinorityRequest> minorityRequests,
@@ -38,6 +39,15 @@ public record History(
      * @param rows the answer, from {@link Row#formatRows}
      */
     public record Read(String clientName, long acknowledgedPosition, int accountId, long position, String rows) {}
+
+    /**
+     * A read of a desk, of an instrument or of both.
+     *
+     * @param desk a result of {@link Script#getDesk}, or empty for all accounts
+     * @param instrumentId 0 for all
+     * @param rowsDigest from {@link Row#digestRows}
+     */
+    public record Scan(long acknowledgedPosition, String desk, int instrumentId, long position, String rowsDigest) {}
 
     /**
      * The first download of a cut.

@@ -113,6 +113,7 @@ public final class HistoryChecker {
 
         List<Comparison> comparisons = new ArrayList<>();
         history.reads().forEach(read -> comparisons.add(new Comparison(read.position(), () -> compareRead(read))));
+        history.scans().forEach(scan -> comparisons.add(new Comparison(scan.position(), () -> checkScan(scan))));
         history.cuts().forEach(cut -> comparisons.add(new Comparison(cut.position(), () -> checkCut(cut))));
         history.extracts()
                 .forEach(extract -> comparisons.add(new Comparison(extract.position(), () -> checkExtract(extract))));
@@ -160,6 +161,15 @@ public final class HistoryChecker {
         String expectedRows = model.formatAccount(read.accountId());
         if (!read.rows().equals(expectedRows)) {
             violations.addViolation(Kind.WRONG_READ, read + ", expected " + expectedRows);
+        }
+    }
+
+    private void checkScan(History.Scan scan) {
+        if (scan.position() < scan.acknowledgedPosition()) {
+            violations.addViolation(Kind.STALE_READ, scan.toString());
+        }
+        if (!scan.rowsDigest().equals(model.digestScan(scan.desk(), scan.instrumentId()))) {
+            violations.addViolation(Kind.WRONG_READ, scan.toString());
         }
     }
 

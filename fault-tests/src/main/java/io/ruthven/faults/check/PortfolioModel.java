@@ -104,6 +104,16 @@ final class PortfolioModel {
                 .sorted(Comparator.comparingInt(Row::instrumentId)));
     }
 
+    String digestScan(String desk, int instrumentId) {
+        return Row.digestRows(rowsByAccount.entrySet().stream()
+                .filter(account ->
+                        desk.isEmpty() || Script.getDesk(account.getKey()).equals(desk))
+                .flatMap(account -> instrumentId == 0
+                        ? account.getValue().values().stream()
+                        : Stream.ofNullable(account.getValue().get(instrumentId)))
+                .sorted(Comparator.comparingInt(Row::accountId).thenComparingInt(Row::instrumentId)));
+    }
+
     long countNonZeroRows() {
         return rowsByAccount.values().parallelStream()
                 .flatMap(rows -> rows.values().stream())

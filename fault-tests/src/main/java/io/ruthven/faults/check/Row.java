@@ -1,6 +1,7 @@
 package io.ruthven.faults.check;
 
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -10,6 +11,11 @@ public record Row(int accountId, int instrumentId, BigDecimal quantity, BigDecim
     /** Returns a text that is equal for two sequences exactly if their non-zero rows are numerically equal. */
     public static String formatRows(Stream<Row> rows) {
         return rows.filter(row -> !row.isZero()).map(Row::toString).collect(Collectors.joining(" "));
+    }
+
+    /** Returns a digest of {@link #formatRows}. */
+    public static String digestRows(Stream<Row> rows) {
+        return CutDecoder.computeDigest(formatRows(rows).getBytes(StandardCharsets.UTF_8));
     }
 
     /** Whether a row without quantity and cash exists depends on the arrival order, so the checker ignores it. */

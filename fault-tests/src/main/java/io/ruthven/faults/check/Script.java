@@ -49,6 +49,7 @@ public record Script(long seed, int gatewayCount, int accountCount, int instrume
     private static final int REVERSAL = 470;
     private static final List<Integer> REVERSED_OFFSETS = List.of(ADJUSTMENT, TRANSFER, OPENING);
 
+    private static final int ACCOUNTS_PER_DESK = 50;
     private static final int FILLS_PER_GROUP = 100;
 
     /** Instruments whose ID is a multiple of this split and expire, so their fills cannot be amended. */
@@ -199,6 +200,11 @@ public record Script(long seed, int gatewayCount, int accountCount, int instrume
                 || (original instanceof Operation.Transfer transfer
                         && !hasCorporateActions(transfer.receipt().instrumentId()));
         return isReversible ? new Operation.Reversal(originalId) : fallback;
+    }
+
+    /** The two accounts of a transfer are neighbors, so they usually share a desk but not a slice. */
+    public static String getDesk(int accountId) {
+        return "D" + accountId / ACCOUNTS_PER_DESK;
     }
 
     private Operation.Transfer createTransfer(Fill receipt) {

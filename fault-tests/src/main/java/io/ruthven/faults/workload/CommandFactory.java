@@ -57,7 +57,7 @@ record CommandFactory(Script script) {
     }
 
     static Command createAccount(int id) {
-        return new PutAccount(new Account(id, "A" + id, ""));
+        return new PutAccount(new Account(id, "A" + id, Script.getDesk(id)));
     }
 
     private Stream<Command> createFlatRows(int instrumentId) {

@@ -150,9 +150,7 @@ final class OperationSender {
             retryIfUnknown(outcome);
         } else if (id % OPERATIONS_PER_CONFLICT == 0) {
             addFollowUp(() -> sendAlteredCopy(id));
-        } else if (id % OPERATIONS_PER_READ == 0
-                && !script.isSharded()
-                && script.getOperation(id) instanceof Operation.Fill fill) {
+        } else if (id % OPERATIONS_PER_READ == 0 && script.getOperation(id) instanceof Operation.Fill fill) {
             // Followers are least likely to have applied a fill immediately after its acknowledgement.
             gateways.get(script.getGatewayIndex(id)).startRead(fill.accountId());
         }

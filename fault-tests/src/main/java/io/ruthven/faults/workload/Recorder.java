@@ -36,6 +36,7 @@ final class Recorder {
     final OutcomeLog outcomes = new OutcomeLog();
     final Queue<History.Frontier> frontiers = new ConcurrentLinkedQueue<>();
     final Queue<History.Read> reads = new ConcurrentLinkedQueue<>();
+    final Queue<History.Scan> scans = new ConcurrentLinkedQueue<>();
     final List<History.Cut> cuts = new CopyOnWriteArrayList<>();
     final Queue<History.Refetch> refetches = new ConcurrentLinkedQueue<>();
     final Queue<History.MinorityRequest> minorityRequests = new ConcurrentLinkedQueue<>();
@@ -90,6 +91,12 @@ final class Recorder {
         reads.add(new History.Read(clientName, minPosition, accountId, position, Row.formatRows(rows)));
         observedPosition.accumulate(position);
         countEvent("read");
+    }
+
+    void recordScan(History.Scan scan) {
+        scans.add(scan);
+        observedPosition.accumulate(scan.position());
+        countEvent("scan");
     }
 
     /** Returns whether {@code failure} is permanent. A replica may be unavailable, but may deny only deleted history. */
@@ -149,6 +156,7 @@ final class Recorder {
                 outcomes,
                 List.copyOf(frontiers),
                 List.copyOf(reads),
+                List.copyOf(scans),
                 List.copyOf(cuts),
                 List.copyOf(refetches),
                 List.copyOf(minorityRequests),

@@ -47,6 +47,8 @@ public final class Workload implements AutoCloseable {
     /** Shorter than some outages, so that unknown results and refusals occur. */
     private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(2);
 
+    private static final Duration SCAN_INTERVAL = Duration.ofMillis(100);
+
     /** Longer than a run, so that only a wrong log time can release a cut. */
     private static final Duration RETENTION = Duration.ofDays(1);
 
@@ -128,10 +130,10 @@ public final class Workload implements AutoCloseable {
         });
         if (script.isSharded()) {
             startShardedDownloads(cutInterval.multipliedBy(2));
-            startRandomActivity(Activities.READ_INTERVAL, httpGateway::postBatch);
         } else {
-            startReaders(cutInterval.multipliedBy(2));
+            startRefetches(cutInterval.multipliedBy(2));
         }
+        startReaders();
     }
 
     /** Downloads the newest cut through each replica, and from each copy. */
@@ -147,7 +149,7 @@ public final class Workload implements AutoCloseable {
         downloads.forEach((description, step) -> startRepeatedStep(description, interval, step));
     }
 
-    private void startReaders(Duration refetchInterval) {
+    private void startRefetches(Duration refetchInterval) {
         for (CutRequester downloader : replicaDownloaders) {
             startRandomActivity(
                     refetchInterval,
@@ -155,6 +157,11 @@ public final class Workload implements AutoCloseable {
                             .get(random.nextInt(recorder.cuts.size()))
                             .position()));
         }
+    }
+
+    private void startReaders() {
+        startRandomActivity(
+                SCAN_INTERVAL, new DeskReader(connectClient(ClientSettings.DEFAULT), script, recorder)::readRandomRows);
         startRandomActivity(Activities.READ_INTERVAL, random -> {
             gateways.get(random.nextInt(gateways.size())).startRead(script.drawAccountId(random));
             replicaClients.forEach(client -> client.startRead(script.drawAccountId(random)));

@@ -33,6 +33,7 @@ class HistoryCheckerTest {
     private final List<Outcome> outcomes = new ArrayList<>();
     private final List<History.Frontier> frontiers = new ArrayList<>(recorded.frontiers());
     private final List<Read> reads = new ArrayList<>(recorded.reads());
+    private final List<History.Scan> scans = new ArrayList<>(recorded.scans());
     private final List<Cut> cuts = new ArrayList<>(recorded.cuts());
     private final List<History.Refetch> refetches = new ArrayList<>(recorded.refetches());
     private final List<History.MinorityRequest> minorityRequests = new ArrayList<>();
@@ -295,6 +296,13 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void detectsAStaleScanAndOneWithOtherRows() {
+        History.Scan scan = scans.get(0);
+        scans.add(new History.Scan(scan.position() + 1, scan.desk(), scan.instrumentId(), scan.position(), "other"));
+        assertThat(findViolations()).containsExactlyInAnyOrder(Kind.STALE_READ, Kind.WRONG_READ);
+    }
+
+    @Test
     void detectsAReadOfAnEmptyPortfolio() {
         reads.add(new Read("other", 0, read.accountId(), read.position(), ""));
         assertThat(findViolations()).containsExactly(Kind.WRONG_READ);
@@ -354,6 +362,7 @@ class HistoryCheckerTest {
                 outcomes,
                 frontiers,
                 reads,
+                scans,
                 cuts,
                 refetches,
                 minorityRequests,

@@ -1,8 +1,8 @@
 package io.ruthven.protocol.command;
 
-import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.MalformedDataException;
 
 /**
  * Makes every copy of every slice keep its part of {@code selection} at this command's position. It changes no state.

@@ -16,7 +16,10 @@ public sealed interface Selection {
     record Rows(String desk, int instrumentId, boolean includesNames) implements Selection {
         @Override
         public void encode(ByteWriter writer) {
-            writer.writeBoolean(true).writeString(desk).writeVarLong(instrumentId).writeBoolean(includesNames);
+            writer.writeBoolean(true)
+                    .writeString(desk)
+                    .writeVarLong(instrumentId)
+                    .writeBoolean(includesNames);
         }
     }
 

@@ -17,7 +17,8 @@ public record FeedEvent(Command command, long[] bucketDigests) {
     /** Returns whether an applied command of this type is an event. */
     public static boolean isEventType(CommandType type) {
         return switch (type) {
-            case MARK_LOOKUP, START_SHARDING, REGISTER_SHARD, ASSIGN_COPY, REMOVE_COPY, RETRACT_HELD, JOIN_COPIES -> true;
+            case MARK_LOOKUP, START_SHARDING, REGISTER_SHARD, ASSIGN_COPY, REMOVE_COPY, RETRACT_HELD, JOIN_COPIES ->
+                true;
             default -> isMarkerType(type);
         };
     }
@@ -25,7 +26,8 @@ public record FeedEvent(Command command, long[] bucketDigests) {
     /** Returns whether the record of an applied command of this type ends with the digests. */
     public static boolean isMarkerType(CommandType type) {
         return type == CommandType.CHECKPOINT_SLICES
-                || type == CommandType.MARK_READ || type == CommandType.CREATE_CUT
+                || type == CommandType.MARK_READ
+                || type == CommandType.CREATE_CUT
                 || type == CommandType.PIN_END_OF_DAY;
     }
 

@@ -1,13 +1,13 @@
 package io.ruthven.protocol.wire;
 
-import io.ruthven.protocol.command.Selection;
-import java.util.Set;
-import java.util.List;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.CutPage;
+import io.ruthven.protocol.command.Selection;
 import io.ruthven.protocol.history.HistoryFilter;
+import java.util.List;
+import java.util.Set;
 
 /** A question about the applied state. Its answer shows exactly one log position. */
 public sealed interface Query {

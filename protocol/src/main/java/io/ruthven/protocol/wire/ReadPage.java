@@ -13,7 +13,10 @@ import java.util.List;
  */
 public record ReadPage(int slice, boolean isLast, boolean hasDeskAccount, byte[] entries) {
     public void encode(ByteWriter writer) {
-        writer.writeVarLong(slice).writeBoolean(isLast).writeBoolean(hasDeskAccount).writeBytes(entries);
+        writer.writeVarLong(slice)
+                .writeBoolean(isLast)
+                .writeBoolean(hasDeskAccount)
+                .writeBytes(entries);
     }
 
     /** Decodes the answer to {@link Query.ReadPages}. */

@@ -1,17 +1,17 @@
 package io.ruthven.protocol.wire;
 
-import java.util.function.BiPredicate;
-import java.util.Arrays;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.wire.Query.Table;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;

@@ -96,8 +96,9 @@ public final class RowEncoder implements EntryEncoder {
     }
 
     private void writeName(int accountId, ByteWriter writer) {
-        ByteReader entry =
-                accountId == namedAccountId ? null : Objects.requireNonNull(accounts).findEntry(accountId);
+        ByteReader entry = accountId == namedAccountId
+                ? null
+                : Objects.requireNonNull(accounts).findEntry(accountId);
         namedAccountId = accountId;
         if (entry == null) {
             writer.writeString("");

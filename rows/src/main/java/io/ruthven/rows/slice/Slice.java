@@ -1,12 +1,11 @@
 package io.ruthven.rows.slice;
 
-import io.ruthven.rows.position.RowVisitor;
-import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Attributes;
 import io.ruthven.protocol.cut.AccountEntry;
 import io.ruthven.protocol.cut.RowBatch;
+import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.feed.ChangeDigests;
 import io.ruthven.protocol.feed.ChangeSink;
 import io.ruthven.protocol.slice.RowDigest;
@@ -14,6 +13,7 @@ import io.ruthven.protocol.slice.SliceSummary;
 import io.ruthven.rows.position.Balance;
 import io.ruthven.rows.position.PagePool;
 import io.ruthven.rows.position.RowTable;
+import io.ruthven.rows.position.RowVisitor;
 import io.ruthven.rows.section.IdSection;
 import org.jspecify.annotations.Nullable;
 

@@ -24,8 +24,20 @@ import org.junit.jupiter.api.Test;
 /** Compares the indexed searches with a scan of all accounts, while names and desks change. */
 class EntryEncoderTest {
     /** Case mappings that change the length, or lead from other letters into ASCII. */
-    private static final List<String> WORDS =
-            List.of("rates", "RATES", "Société", "SOCIÉTÉ", "\u212Aelvin", "kelvin", "İz", "iz", "ıZ", "ΟΔΟΣ", "οδος", "007", "7");
+    private static final List<String> WORDS = List.of(
+            "rates",
+            "RATES",
+            "Société",
+            "SOCIÉTÉ",
+            "\u212Aelvin",
+            "kelvin",
+            "İz",
+            "iz",
+            "ıZ",
+            "ΟΔΟΣ",
+            "οδος",
+            "007",
+            "7");
 
     private static final int MAX_ACCOUNT_ID = 20_000;
 
@@ -43,7 +55,8 @@ class EntryEncoderTest {
             });
             try (SliceSnapshot snapshot = slice.takeSnapshot()) {
                 for (String word : WORDS) {
-                    List<String> keys = List.of(word, "NAME-" + random.nextInt(999), "" + random.nextInt(MAX_ACCOUNT_ID));
+                    List<String> keys =
+                            List.of(word, "NAME-" + random.nextInt(999), "" + random.nextInt(MAX_ACCOUNT_ID));
                     checkLookup(snapshot, new ReferenceFilter(Query.Table.ACCOUNTS, keys, random.nextBoolean()));
                     checkDesk(snapshot, word);
                 }
@@ -53,7 +66,9 @@ class EntryEncoderTest {
     }
 
     private void checkLookup(SliceSnapshot snapshot, ReferenceFilter filter) {
-        assertThat(listEntries(LookupEncoder.ofFilter(filter, snapshot.accounts())).stream().map(Account::decode).toList())
+        assertThat(listEntries(LookupEncoder.ofFilter(filter, snapshot.accounts())).stream()
+                        .map(Account::decode)
+                        .toList())
                 .isEqualTo(filter.selectAccounts(accounts.values()));
     }
 
@@ -62,10 +77,11 @@ class EntryEncoderTest {
                 .filter(account -> account.desk().equalsIgnoreCase(desk))
                 .map(account -> (long) account.id())
                 .toList();
-        EntryEncoder encoder =
-                new RowEncoder(new Selection.Rows(desk, 0, true), snapshot.rows(), snapshot::accounts, RowScan::getScales);
+        EntryEncoder encoder = new RowEncoder(
+                new Selection.Rows(desk, 0, true), snapshot.rows(), snapshot::accounts, RowScan::getScales);
 
-        assertThat(listEntries(encoder).stream().map(ByteReader::readVarLong).toList()).isEqualTo(expectedIds);
+        assertThat(listEntries(encoder).stream().map(ByteReader::readVarLong).toList())
+                .isEqualTo(expectedIds);
         assertThat(encoder.hasDeskAccount()).isEqualTo(!expectedIds.isEmpty());
     }
 

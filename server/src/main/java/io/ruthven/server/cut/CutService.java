@@ -1,6 +1,5 @@
 package io.ruthven.server.cut;
 
-import io.ruthven.rows.cut.SectionCache;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.HeaderReport;
@@ -14,6 +13,7 @@ import io.ruthven.rows.cut.CutRenderer;
 import io.ruthven.rows.cut.CutSource;
 import io.ruthven.rows.cut.RenderResult;
 import io.ruthven.rows.cut.RenderedCut;
+import io.ruthven.rows.cut.SectionCache;
 import io.ruthven.runtime.Clock;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;

@@ -126,7 +126,8 @@ public final class KeptReads {
         volatile long lastRequestNs = clock.getMonotonicNs();
         volatile boolean isClosed;
 
-        KeptRead(ReadKey key, Watermark watermark, int sliceCount, Collection<SliceSource> sources, Runnable onEncoded) {
+        KeptRead(
+                ReadKey key, Watermark watermark, int sliceCount, Collection<SliceSource> sources, Runnable onEncoded) {
             this.key = key;
             this.watermark = watermark;
             AtomicInteger remainingCount = new AtomicInteger(sources.size());

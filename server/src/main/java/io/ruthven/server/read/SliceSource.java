@@ -11,4 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param encoderFactory runs at most once, on a worker
  * @param rows the snapshot that the encoder reads, if any. The receiver closes it
  */
-public record SliceSource(int slice, Supplier<EntryEncoder> encoderFactory, @Nullable PositionSnapshot rows) {}
+public record SliceSource(
+        int slice,
+        Supplier<EntryEncoder> encoderFactory,
+        @Nullable PositionSnapshot rows) {}

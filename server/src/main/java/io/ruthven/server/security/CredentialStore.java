@@ -5,7 +5,6 @@ import io.ruthven.client.config.ConfigException;
 import io.ruthven.client.config.CredentialsDirectory;
 import io.ruthven.client.config.Pem;
 import io.ruthven.client.config.ReloadingFile;
-import io.ruthven.client.config.ShardTopology;
 import io.ruthven.client.file.OutputFile;
 import io.ruthven.client.transport.Dialer;
 import io.ruthven.protocol.handshake.Token;
@@ -86,7 +85,7 @@ public final class CredentialStore implements Closeable {
             ClusterProperties client = new ClusterProperties(
                     properties.replicas(),
                     principal.role() == Role.GATEWAY ? List.of() : properties.learners(),
-                    principal.role() == Role.GATEWAY ? ShardTopology.UNSHARDED : properties.topology(),
+                    properties.topology(),
                     properties.tls(),
                     properties.clusterId(),
                     ".",

@@ -1,6 +1,5 @@
 package io.ruthven.server.sequencer;
 
-import io.ruthven.server.sequencer.query.RowScanner;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.RaftHost;
@@ -49,6 +48,7 @@ import io.ruthven.server.sequencer.health.ClockStatus;
 import io.ruthven.server.sequencer.health.ResourcePressure;
 import io.ruthven.server.sequencer.query.CutLookup;
 import io.ruthven.server.sequencer.query.QueryService;
+import io.ruthven.server.sequencer.query.RowScanner;
 import io.ruthven.server.settings.ReplicaSettings;
 import io.ruthven.server.store.LoadedState;
 import io.ruthven.server.store.StateStore;
@@ -169,7 +169,11 @@ public final class Sequencer {
                 environment.loop(),
                 new CutLookup(raft, applier, barriers, store, audit, environment.loop(), queryWorkers));
         queries = new QueryService(
-                applier, barriers, queryWorkers, new HistoryService(platform, environment.loop()), new RowScanner(environment.replicaId(), cuts.getSections(), throttle, queryWorkers, clock));
+                applier,
+                barriers,
+                queryWorkers,
+                new HistoryService(platform, environment.loop()),
+                new RowScanner(environment.replicaId(), cuts.getSections(), throttle, queryWorkers, clock));
 
         control = new ControlService(raft, applier, proposals.getResends(), internalCommands, store, role);
         feed = new LogFeed(environment.toLearnerEnvironment(), raft, barriers::runAfterReadIndex, role::listPathIds);

@@ -55,8 +55,10 @@ final class AccountReads {
     /** An undefined account fails, because an empty answer would look like a flat position. */
     private static Response readAccount(Query.Positions query, Watermark watermark, Slice copy) {
         ByteWriter answer = new ByteWriter();
-        copy.visitAccountRows(query.accountId(), query.instrumentId(), (key, balance, scales) ->
-                RowEncoder.encodeRow(key, balance, scales, answer));
+        copy.visitAccountRows(
+                query.accountId(),
+                query.instrumentId(),
+                (key, balance, scales) -> RowEncoder.encodeRow(key, balance, scales, answer));
         return answer.getLength() == 0 && copy.findAccount(query.accountId()) == null
                 ? new Response.Failure(ErrorCode.NOT_FOUND, "account " + query.accountId() + " is not defined")
                 : new Response.Answer(watermark, true, answer.toByteArray());

@@ -70,7 +70,11 @@ final class MarkedReads {
             @Override
             public void finishEvent() {
                 reads.addRead(
-                        key, watermark, context.getSliceCount(), sources, () -> scanPermits.release(key.hasRows() ? 1 : 0));
+                        key,
+                        watermark,
+                        context.getSliceCount(),
+                        sources,
+                        () -> scanPermits.release(key.hasRows() ? 1 : 0));
                 if (earlyReleases.remove(key)) {
                     reads.answerPages(Query.ReadPages.createRelease(key), (response, onCopied) -> {});
                 }
@@ -82,7 +86,8 @@ final class MarkedReads {
     }
 
     void answerPages(Query.ReadPages query, Responder responder) {
-        boolean isApplied = query.key().position() <= context.getAppliedWatermark().position();
+        boolean isApplied =
+                query.key().position() <= context.getAppliedWatermark().position();
         if (!isApplied && query.releasesRead()) {
             earlyReleases.add(query.key());
             if (earlyReleases.size() > MAX_EARLY_RELEASE_COUNT) {

@@ -1,7 +1,7 @@
 package io.ruthven.shard.read;
 
-import io.ruthven.protocol.feed.FeedEvent;
 import io.ruthven.protocol.command.MarkRead;
+import io.ruthven.protocol.feed.FeedEvent;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Responder;

@@ -1,6 +1,7 @@
 package io.ruthven.simulator.cluster;
 
 import io.ruthven.client.Versioned;
+import io.ruthven.client.read.NamedRow;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CutInfo;
@@ -16,6 +17,7 @@ import io.ruthven.protocol.slice.Slices;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.protocol.wire.Query;
+import io.ruthven.protocol.wire.ReferenceFilter;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.simulator.model.ReferenceModel;
 import io.ruthven.simulator.model.Row;
@@ -84,17 +86,60 @@ final class AnswerChecker {
     }
 
     void checkRead(int accountId, int instrumentId, long minPosition, Versioned<List<PositionRow>> answer) {
+        if (isAltered(ShardCounter.CHANGE_ALTERED, minPosition, answer)) {
+            return;
+        }
         checkSelectedRows(id -> id == accountId, instrumentId, minPosition, answer);
         trace.countEvent(Counter.READ_VERIFIED);
     }
 
     void checkRowScan(Query.Rows query, long minPosition, Versioned<List<PositionRow>> answer) {
+        if (isAltered(ShardCounter.CHANGE_ALTERED, minPosition, answer)) {
+            return;
+        }
         Set<Integer> accountIds = model.getAccountsAt(answer.position()).values().stream()
                 .filter(account -> query.desk().isEmpty() || account.desk().equals(query.desk()))
                 .map(Account::id)
                 .collect(Collectors.toSet());
         checkSelectedRows(accountIds::contains, query.instrumentId(), minPosition, answer);
         trace.countEvent(Counter.ROW_SCAN_VERIFIED);
+    }
+
+    void checkNamedRows(Query.Rows query, long minPosition, Versioned<List<NamedRow>> answer) {
+        checkRowScan(
+                query,
+                minPosition,
+                new Versioned<>(
+                        answer.position(),
+                        answer.value().stream().map(NamedRow::row).toList()));
+        if (isAltered(ShardCounter.CHANGE_ALTERED, minPosition, answer)) {
+            return;
+        }
+        Map<Integer, Account> accounts = model.getAccountsAt(answer.position());
+        for (NamedRow named : answer.value()) {
+            Account account = accounts.get(named.row().accountId());
+            if (account == null || !account.name().equals(named.accountName())) {
+                throw new AssertionError(
+                        "wrong name at position " + answer.position() + ": " + named + " of " + account);
+            }
+        }
+    }
+
+    void checkLookup(ReferenceFilter filter, long minPosition, Versioned<List<Account>> answer) {
+        if (!isAltered(ShardCounter.CHANGE_ALTERED, minPosition, answer)) {
+            Set<Integer> ids = filter
+                    .selectAccounts(model.getAccountsAt(answer.position()).values())
+                    .stream()
+                    .map(Account::id)
+                    .collect(Collectors.toSet());
+            checkAccounts(answer.position(), ids::contains, answer.value());
+        }
+    }
+
+    /** A read trusts one copy, so once a feed has been altered in a way that it misses, only its position is checked. */
+    private boolean isAltered(ShardCounter alteration, long minPosition, Versioned<?> answer) {
+        checkPosition(minPosition, answer);
+        return trace.getCounts().getOrDefault(alteration.name(), 0L) > 0;
     }
 
     void checkAccountList(long minPosition, Versioned<List<Account>> answer) {

@@ -6,7 +6,10 @@ import io.ruthven.client.HistoryToken;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.Versioned;
 import io.ruthven.client.cut.CutClient;
+import io.ruthven.client.read.NamedRow;
+import io.ruthven.client.read.ReadStream;
 import io.ruthven.eod.JobContext;
+import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandType;
@@ -23,6 +26,7 @@ import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.protocol.wire.Query;
+import io.ruthven.protocol.wire.ReferenceFilter;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.simulator.platform.SimulatedProcess;
 import io.ruthven.simulator.trace.Counter;
@@ -165,6 +169,35 @@ public final class SimulatedClient {
                 client.readPositions(query, 0),
                 checker::checkFailure,
                 answer -> checker.checkRowScan(query, requiredPosition, answer));
+    }
+
+    /** Reads in pages, with the names of the accounts. */
+    public CompletableFuture<Optional<Versioned<List<NamedRow>>>> streamRows(Query.Rows query) {
+        long requiredPosition = checker.getAcknowledgedPosition();
+        return trackCall(
+                client.openPositions(query, 0).thenCompose(stream -> readBatches(stream, new ArrayList<>())),
+                checker::checkFailure,
+                answer -> checker.checkNamedRows(query, requiredPosition, answer));
+    }
+
+    private static <T> CompletableFuture<Versioned<List<T>>> readBatches(ReadStream<T> stream, List<T> entries) {
+        return stream.readBatch()
+                .thenCompose(batch -> entries.addAll(batch)
+                        ? readBatches(stream, entries)
+                        : CompletableFuture.completedFuture(
+                                new Versioned<>(stream.getWatermark().position(), entries)));
+    }
+
+    /** Looks up accounts by their IDs or names. */
+    public CompletableFuture<Optional<Versioned<List<Account>>>> findAccounts(List<String> keys) {
+        long requiredPosition = checker.getAcknowledgedPosition();
+        ReferenceFilter filter = new ReferenceFilter(Query.Table.ACCOUNTS, keys, false);
+        return trackCall(
+                client.query(new Query.Lookup(filter))
+                        .thenApply(answer -> new Versioned<>(
+                                answer.position(), new ByteReader(answer.value()).readList(Account::decode))),
+                checker::checkFailure,
+                answer -> checker.checkLookup(filter, requiredPosition, answer));
     }
 
     public CompletableFuture<Optional<Versioned<List<Account>>>> listAccounts() {

@@ -143,6 +143,8 @@ public final class Workload {
                             .toList());
         } else if (percentile >= 80 && percentile < 88 && cluster.isSharded()) {
             requestSlices(client);
+        } else if (percentile >= 72 && percentile < 80 && cluster.isSharded()) {
+            readAcrossSlices(client);
         } else if (percentile < 65) {
             client.submitCommand(generator.createBooking()).thenRun(() -> readRandomPositions(client));
         } else if (percentile < 88) {
@@ -218,6 +220,18 @@ public final class Workload {
 
     private void readRandomPositions(SimulatedClient client) {
         client.readPositions(drawAccountId(), drawInstrumentFilter(), 0);
+    }
+
+    private void readAcrossSlices(SimulatedClient client) {
+        Query.Rows filter = random.nextBoolean()
+                ? new Query.Rows("desk-" + random.nextInt(3), drawInstrumentFilter())
+                : new Query.Rows(
+                        "", scheduler.drawElement(CommandGenerator.INSTRUMENTS).id());
+        switch (random.nextInt(3)) {
+            case 0 -> client.scanRows(filter);
+            case 1 -> client.streamRows(filter);
+            default -> client.findAccounts(List.of("ACCOUNT-" + drawAccountId(), Integer.toString(drawAccountId())));
+        }
     }
 
     private void startTableOperation(SimulatedClient client) {

@@ -1,19 +1,12 @@
 package io.ruthven.server.sequencer.query;
 
-import io.ruthven.protocol.ByteWriter;
-import io.ruthven.protocol.command.Account;
-import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
-import io.ruthven.protocol.wire.ReferenceFilter;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.UnlistedAction;
 import io.ruthven.state.catalog.ActionCatalog;
 import io.ruthven.state.catalog.ReferenceCatalog;
-import java.util.Collection;
 import java.util.List;
-import java.util.function.BiConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of queries that concern only reference data. */

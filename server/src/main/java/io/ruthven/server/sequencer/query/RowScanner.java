@@ -14,11 +14,11 @@ import io.ruthven.rows.position.PositionSnapshot;
 import io.ruthven.rows.read.EntryEncoder;
 import io.ruthven.rows.read.LookupEncoder;
 import io.ruthven.rows.read.RowEncoder;
+import io.ruthven.runtime.Clock;
 import io.ruthven.server.read.KeptReads;
 import io.ruthven.server.read.ReadLimits;
 import io.ruthven.server.read.SliceSource;
 import io.ruthven.server.sequencer.apply.GrowthThrottle;
-import io.ruthven.runtime.Clock;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.catalog.ReferenceCatalog;
 import io.ruthven.state.catalog.RowScales;
@@ -120,7 +120,9 @@ public final class RowScanner {
                             channel));
         } else if (query.selection() instanceof Selection.Accounts accounts) {
             SliceSource source = new SliceSource(
-                    0, () -> LookupEncoder.ofSelection(accounts, sections.encodeAccounts(reference.getAccounts())), null);
+                    0,
+                    () -> LookupEncoder.ofSelection(accounts, sections.encodeAccounts(reference.getAccounts())),
+                    null);
             keepRead(query, source, () -> {}, channel);
         }
     }
