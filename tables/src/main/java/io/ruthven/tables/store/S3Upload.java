@@ -5,11 +5,12 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -34,10 +35,14 @@ record S3Upload(
     /** The user metadata that holds {@link Contents#sha256}. An ETag is no checksum with several parts or with KMS. */
     static final String SHA256_NAME = "sha256";
 
-    private static final int MAX_SINGLE_BYTES = 64 << 20;
-    private static final int MIN_PART_BYTES = 16 << 20;
+    private static final int MAX_SINGLE_BYTES = 16 << 20;
+    private static final int MIN_PART_BYTES = 5 << 20;
+    private static final int PARALLEL_PART_COUNT = 16;
     private static final int MAX_PART_COUNT = 10_000;
     private static final int MIN_BYTES_PER_SECOND = 256 << 10;
+
+    /** Bounds the memory of all uploads together. */
+    private static final Semaphore PART_PERMITS = new Semaphore(PARALLEL_PART_COUNT);
 
     /** Returns the new ETag. */
     String sendFile() throws IOException {
@@ -85,25 +90,31 @@ record S3Upload(
 
     private List<CompletedPart> sendParts(String uploadId) throws IOException {
         int partBytes = Math.toIntExact(Math.max(MIN_PART_BYTES, contents.size() / MAX_PART_COUNT + 1));
-        List<CompletedPart> parts = new ArrayList<>();
-        try (InputStream input = Files.newInputStream(file)) {
-            for (long offset = 0; offset < contents.size(); offset += partBytes) {
-                byte[] bytes = input.readNBytes(partBytes);
-                int number = parts.size() + 1;
-                String tag = client.uploadPart(
-                                request -> request.bucket(bucket)
-                                        .key(key)
-                                        .uploadId(uploadId)
-                                        .partNumber(number)
-                                        .contentMD5(Md5Utils.md5AsBase64(bytes))
-                                        .overrideConfiguration(
-                                                options -> options.apiCallAttemptTimeout(computeTimeout(bytes.length))),
-                                RequestBody.fromBytes(bytes))
-                        .eTag();
-                parts.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
+        int partCount = (int) ((contents.size() - 1) / partBytes + 1);
+        CompletedPart[] parts = new CompletedPart[partCount];
+        ParallelTasks.processAll(IntStream.range(0, partCount).boxed().toList(), PARALLEL_PART_COUNT, index -> {
+            PART_PERMITS.acquireUninterruptibly();
+            try (InputStream input = Files.newInputStream(file)) {
+                input.skipNBytes((long) index * partBytes);
+                parts[index] = sendPart(uploadId, index + 1, input.readNBytes(partBytes));
+            } finally {
+                PART_PERMITS.release();
             }
-        }
-        return parts;
+        });
+        return List.of(parts);
+    }
+
+    private CompletedPart sendPart(String uploadId, int number, byte[] bytes) {
+        String tag = client.uploadPart(
+                        request -> request.bucket(bucket)
+                                .key(key)
+                                .uploadId(uploadId)
+                                .partNumber(number)
+                                .contentMD5(Md5Utils.md5AsBase64(bytes))
+                                .overrideConfiguration(options -> options.apiCallAttemptTimeout(computeTimeout(bytes.length))),
+                        RequestBody.fromBytes(bytes))
+                .eTag();
+        return CompletedPart.builder().partNumber(number).eTag(tag).build();
     }
 
     /** A socket's timeout applies only to reads, so a server that stops reading needs this one. */
