@@ -22,8 +22,9 @@ import java.util.stream.Stream;
 /** A cluster with awkward names, a fractional instrument and one without a mark, and the rows that its fills should give. */
 final class Book implements AutoCloseable {
     static final int SLICE_COUNT = 8;
-    static final String COLUMNS = "account_id, instrument_id, symbol, currency, quantity, cash, mark, profit, account_name,"
-            + " desk, multiplier, market_value";
+    static final String COLUMNS =
+            "account_id, instrument_id, symbol, currency, quantity, cash, mark, profit, account_name,"
+                    + " desk, multiplier, market_value";
 
     private static final int ACCOUNT_COUNT = 300;
     private static final List<String> SYMBOLS = List.of("AAPL", "Zürich \"Z\", Inc", "\\.");
@@ -60,7 +61,8 @@ final class Book implements AutoCloseable {
     }
 
     static Book startSharded(Path directory) throws IOException {
-        return new Book(directory, LocalClusterSettings.DEFAULT.withShardCount(3).withSliceCount(SLICE_COUNT));
+        return new Book(
+                directory, LocalClusterSettings.DEFAULT.withShardCount(3).withSliceCount(SLICE_COUNT));
     }
 
     /** Returns each row as its values between bars, with numbers in their shortest form. */
@@ -111,10 +113,21 @@ final class Book implements AutoCloseable {
                 BigDecimal multiplier = new BigDecimal(MULTIPLIERS.get(index));
                 BigDecimal cash = quantity.multiply(multiplier).multiply(PRICE).negate();
                 BigDecimal mark = index < MARKS.size() ? new BigDecimal(MARKS.get(index)) : null;
-                BigDecimal value = mark == null ? null : quantity.multiply(multiplier).multiply(mark);
+                BigDecimal value =
+                        mark == null ? null : quantity.multiply(multiplier).multiply(mark);
                 rows.add(formatRow(
-                        account, index + 1, SYMBOLS.get(index), "USD", quantity, cash, mark,
-                        value == null ? null : value.add(cash), "=account-" + account, getDesk(account), multiplier, value));
+                        account,
+                        index + 1,
+                        SYMBOLS.get(index),
+                        "USD",
+                        quantity,
+                        cash,
+                        mark,
+                        value == null ? null : value.add(cash),
+                        "=account-" + account,
+                        getDesk(account),
+                        multiplier,
+                        value));
             }
         }
         return rows;
@@ -137,7 +150,11 @@ final class Book implements AutoCloseable {
 
     /** Asserts that {@link #publishCut} succeeds, and returns the cut's position. */
     long publishSuccessfully(Object target, Object... options) {
-        return publishCut(target, options).assertExitStatus(0).getJson().get("position").asLong();
+        return publishCut(target, options)
+                .assertExitStatus(0)
+                .getJson()
+                .get("position")
+                .asLong();
     }
 
     @Override

@@ -71,13 +71,16 @@ class PublishTest {
     @CsvSource({"DIRECTORY, true", "DIRECTORY, false", "S3, true", "S3, false", "POSTGRES, true", "POSTGRES, false"})
     void publishesEveryValueAndPrintsWhatCreateDoes(Kind kind, boolean isSharded) throws Exception {
         Book book = isSharded ? sharded : unsharded;
-        JsonNode result = publishCut(book, kind, "--request-id", name).assertExitStatus(0).getJson();
+        JsonNode result =
+                publishCut(book, kind, "--request-id", name).assertExitStatus(0).getJson();
 
         assertThat(readLatestRows(kind)).isEqualTo(book.computeRows());
         assertThat(result)
                 .isEqualTo(book.cluster.runJson(
                         "cut", "create", "--request-id", name, "--output", directory.resolve(name + ".cut")))
-                .isEqualTo(publishCut(book, kind, "--position", result.get("position")).assertExitStatus(0).getJson());
+                .isEqualTo(publishCut(book, kind, "--position", result.get("position"))
+                        .assertExitStatus(0)
+                        .getJson());
     }
 
     @ParameterizedTest
@@ -86,7 +89,9 @@ class PublishTest {
         publishCut(sharded, kind).assertExitStatus(0);
         List<String> earlierRows = sharded.computeRows();
         sharded.bookRound("2026-03-02");
-        assertThat(publishCut(sharded, kind, "--request-id", name, "--finish").assertExitStatus(1).err())
+        assertThat(publishCut(sharded, kind, "--request-id", name, "--finish")
+                        .assertExitStatus(1)
+                        .err())
                 .contains("holds no slice");
 
         // Two workers overlap, as a repeated straggler does.
@@ -96,7 +101,9 @@ class PublishTest {
                         task -> new Thread(task).start()))
                 .toList()
                 .forEach(worker -> worker.join().assertExitStatus(0));
-        assertThat(publishCut(sharded, kind, "--request-id", name, "--finish").assertExitStatus(1).err())
+        assertThat(publishCut(sharded, kind, "--request-id", name, "--finish")
+                        .assertExitStatus(1)
+                        .err())
                 .contains("slices 5-6", "are missing");
         publishCut(sharded, kind, "--request-id", name, "--slices", "5-6").assertExitStatus(0);
         assertThat(readLatestRows(kind)).isEqualTo(earlierRows);
@@ -134,7 +141,8 @@ class PublishTest {
 
     @Test
     void smallBatchesGiveTheSameRows() throws Exception {
-        try (RuthvenClient client = RuthvenClient.connect(sharded.cluster.getCluster().getConfigFile());
+        try (RuthvenClient client =
+                        RuthvenClient.connect(sharded.cluster.getCluster().getConfigFile());
                 Destination destination = ParquetDestination.open(new DirectoryStore(directory.resolve(name)), false)) {
             destination.commitCut(new CutPublisher(client, 250)
                     .writeSlices(new CutPublisher.Request(null, name, "", null), destination)
@@ -148,10 +156,13 @@ class PublishTest {
         JsonNode cut = publishCut(unsharded, Kind.DIRECTORY).assertExitStatus(0).getJson();
         String file = "'" + directory.resolve(name) + "/position=" + cut.get("position") + "/slice-000.parquet'";
         assertThat(queryDuckDb("SELECT decode(key), decode(value) FROM parquet_kv_metadata(" + file + ")"))
-                .contains("ruthven.position|" + cut.get("position"), "ruthven.checksum|" + cut.get("checksum").asString());
+                .contains(
+                        "ruthven.position|" + cut.get("position"),
+                        "ruthven.checksum|" + cut.get("checksum").asString());
         for (String column : Book.COLUMNS.split(", ", -1)) {
             // Without a filter, DuckDB could answer from the statistics themselves.
-            String expected = "SELECT 'ZSTD', min(%1$s)::text, max(%1$s)::text, count(*) - count(%1$s) FROM %2$s WHERE symbol || desk <> ''";
+            String expected =
+                    "SELECT 'ZSTD', min(%1$s)::text, max(%1$s)::text, count(*) - count(%1$s) FROM %2$s WHERE symbol || desk <> ''";
             assertThat(queryDuckDb("SELECT compression, stats_min_value, stats_max_value, stats_null_count"
                             + " FROM parquet_metadata(" + file + ") WHERE path_in_schema = '" + column + "'"))
                     .isEqualTo(queryDuckDb(expected.formatted(column, file)));
@@ -161,7 +172,9 @@ class PublishTest {
     @Test
     void amountBeyondItsColumnIsRefusedAndFitsAsText() throws Exception {
         try (Book book = Book.startUnsharded(directory)) {
-            book.cluster.loadCsv("instruments", "instrument_id,symbol,multiplier,price_scale\n4,BIG,1000000,0\n").assertExitStatus(0);
+            book.cluster
+                    .loadCsv("instruments", "instrument_id,symbol,multiplier,price_scale\n4,BIG,1000000,0\n")
+                    .assertExitStatus(0);
             book.cluster.loadCsv("fills", """
                             trade_date,source,fill_id,account_id,instrument_id,quantity,price
                             2026-03-02,1,big,1,4,100000000,100000000
@@ -198,12 +211,16 @@ class PublishTest {
     void partialListingDeletesNothing() throws Exception {
         long first = unsharded.publishSuccessfully(s3Url);
         AtomicInteger listingCount = new AtomicInteger();
-        try (S3Proxy proxy = new S3Proxy((line, server) -> line.contains("list-type") && listingCount.incrementAndGet() > 1
-                ? S3Proxy.formatResponse(200, S3Proxy.getBody(server.call()).replaceFirst("(?s)</Contents>.*", "</Contents>"))
-                : server.call())) {
+        try (S3Proxy proxy =
+                new S3Proxy((line, server) -> line.contains("list-type") && listingCount.incrementAndGet() > 1
+                        ? S3Proxy.formatResponse(
+                                200, S3Proxy.getBody(server.call()).replaceFirst("(?s)</Contents>.*", "</Contents>"))
+                        : server.call())) {
             CommandResult result = unsharded.runAt(proxy.getEndpoint(), "cut", "publish", "--to", s3Url, "--keep=1");
             assertThat(result.assertExitStatus(1).err()).contains("cannot list");
-            assertThat(listStoredPositions(Kind.S3)).containsExactlyInAnyOrder(first, result.getJson().get("position").asLong());
+            assertThat(listStoredPositions(Kind.S3))
+                    .containsExactlyInAnyOrder(
+                            first, result.getJson().get("position").asLong());
         }
     }
 
@@ -212,8 +229,8 @@ class PublishTest {
         AtomicInteger manifestCount = new AtomicInteger();
         try (S3Proxy proxy = S3Proxy.refuseRequests(
                 line -> line.matches("PUT .*_manifest.json") && manifestCount.incrementAndGet() == 2)) {
-            CommandResult result =
-                    unsharded.runAt(proxy.getEndpoint(), "cut", "publish", "--to", s3Url, "--interval=1ms", "--count=2");
+            CommandResult result = unsharded.runAt(
+                    proxy.getEndpoint(), "cut", "publish", "--to", s3Url, "--interval=1ms", "--count=2");
             assertThat(result.assertExitStatus(0).err()).contains("trying again");
             assertThat(result.out()).hasLineCount(2);
         }
@@ -221,7 +238,8 @@ class PublishTest {
 
     @Test
     void snapshotFromBeforeTheLastSliceSeesNoRow() throws Exception {
-        publishCut(sharded, Kind.POSTGRES, "--request-id", name, "--slices", "0-3").assertExitStatus(0);
+        publishCut(sharded, Kind.POSTGRES, "--request-id", name, "--slices", "0-3")
+                .assertExitStatus(0);
         try (Connection reader = services.connectToPostgres()) {
             reader.setAutoCommit(false);
             reader.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
@@ -233,18 +251,26 @@ class PublishTest {
 
     @Test
     void openTransactionKeepsItsCutAndDelaysTheNext() throws Exception {
-        long first = publishCut(unsharded, Kind.POSTGRES).assertExitStatus(0).getJson().get("position").asLong();
+        long first = publishCut(unsharded, Kind.POSTGRES)
+                .assertExitStatus(0)
+                .getJson()
+                .get("position")
+                .asLong();
         try (Connection reader = services.connectToPostgres()) {
             reader.setAutoCommit(false);
             queryRows(reader, "SELECT count(*) FROM " + name);
-            assertThat(publishCut(unsharded, Kind.POSTGRES, "--request-id", name, "--timeout=3s").assertExitStatus(1).err())
+            assertThat(publishCut(unsharded, Kind.POSTGRES, "--request-id", name, "--timeout=3s")
+                            .assertExitStatus(1)
+                            .err())
                     .contains("lock timeout");
-            assertThat(queryRows(reader, "SELECT DISTINCT position FROM " + name)).containsExactly(Long.toString(first));
+            assertThat(queryRows(reader, "SELECT DISTINCT position FROM " + name))
+                    .containsExactly(Long.toString(first));
             reader.commit();
 
             // A reader of the cut's own table delays only its deletion.
             queryRows(reader, "SELECT count(*) FROM " + name + "_" + first);
-            publishCut(unsharded, Kind.POSTGRES, "--request-id", name, "--finish", "--keep=1").assertExitStatus(0);
+            publishCut(unsharded, Kind.POSTGRES, "--request-id", name, "--finish", "--keep=1")
+                    .assertExitStatus(0);
             assertThat(listStoredPositions(Kind.POSTGRES)).hasSize(2);
         }
     }
@@ -255,7 +281,8 @@ class PublishTest {
         assertThat(runProcess(s3Url, Map.of("AWS_SECRET_ACCESS_KEY", "hunter2", "AWS_SESSION_TOKEN", "hunter2")))
                 .contains("cannot read " + s3Url, "HTTP 4");
         assertThat(runProcess(postgresUrl, Map.of("PGPASSWORD", "hunter2"))).contains("password authentication failed");
-        assertThat(runProcess(postgresUrl.replace("?", "/a/b?") + "&password=hunter2", Map.of())).contains("expected jdbc:");
+        assertThat(runProcess(postgresUrl.replace("?", "/a/b?") + "&password=hunter2", Map.of()))
+                .contains("expected jdbc:");
         String address = postgresUrl.split("/", -1)[2];
         for (String url : List.of(
                 postgresUrl + "&password=hunter2",
@@ -267,13 +294,20 @@ class PublishTest {
             assertThat(result.exitStatus()).isPositive();
             assertThat(result.err() + result.out()).isNotEmpty().doesNotContain("hunter2");
         }
-        assertThat(unsharded.publishCut("s3://absent/cuts").assertExitStatus(1).err()).contains("NoSuchBucket");
+        assertThat(unsharded.publishCut("s3://absent/cuts").assertExitStatus(1).err())
+                .contains("NoSuchBucket");
         try (S3Proxy closingServer = new S3Proxy((line, server) -> "")) {
-            assertThat(unsharded.runAt(closingServer.getEndpoint(), "cut", "publish", "--to", s3Url).assertExitStatus(1).err())
+            assertThat(unsharded
+                            .runAt(closingServer.getEndpoint(), "cut", "publish", "--to", s3Url)
+                            .assertExitStatus(1)
+                            .err())
                     .contains("cannot read " + s3Url, closingServer.getEndpoint());
             // It waits for the end of an HTTP request, so the driver gets no answer.
             String silentUrl = closingServer.getEndpoint().replace("http", "jdbc:postgresql") + "/db";
-            assertThat(unsharded.publishCut(silentUrl + "?user=me", "--timeout=1s").assertExitStatus(1).err())
+            assertThat(unsharded
+                            .publishCut(silentUrl + "?user=me", "--timeout=1s")
+                            .assertExitStatus(1)
+                            .err())
                     .contains(silentUrl, "timed out");
         }
     }
@@ -282,12 +316,25 @@ class PublishTest {
     private static String runProcess(String target, Map<String, String> environment) throws IOException {
         ProcessBuilder builder = new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-XX:TieredStopAtLevel=1", Main.class.getName(), "cut", "publish", "--to", target,
-                "--s3-endpoint", services.s3Endpoint(),
-                "--config", unsharded.cluster.getCluster().getConfigFile().toString());
+                "-XX:TieredStopAtLevel=1",
+                Main.class.getName(),
+                "cut",
+                "publish",
+                "--to",
+                target,
+                "--s3-endpoint",
+                services.s3Endpoint(),
+                "--config",
+                unsharded.cluster.getCluster().getConfigFile().toString());
         builder.environment().putAll(environment);
         builder.environment()
-                .putAll(Map.of("CLASSPATH", System.getProperty("java.class.path"), "RUTHVEN_LOG_LEVEL", "TRACE", "RUTHVEN_DEBUG", "1"));
+                .putAll(Map.of(
+                        "CLASSPATH",
+                        System.getProperty("java.class.path"),
+                        "RUTHVEN_LOG_LEVEL",
+                        "TRACE",
+                        "RUTHVEN_DEBUG",
+                        "1"));
         Process process = builder.redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
         assertThat(process.onExit().join().exitValue()).isPositive();
@@ -300,7 +347,10 @@ class PublishTest {
             case DIRECTORY -> book.publishCut(directory.resolve(name), options);
             case S3 -> book.publishCut(s3Url, options);
             case POSTGRES ->
-                book.publishCut(services.getJdbcUrl(), Stream.concat(Stream.of("--table", name), Stream.of(options)).toArray());
+                book.publishCut(
+                        services.getJdbcUrl(),
+                        Stream.concat(Stream.of("--table", name), Stream.of(options))
+                                .toArray());
         };
     }
 
@@ -318,11 +368,14 @@ class PublishTest {
         }
         Path copies = Files.createTempDirectory(directory, "copies");
         try (ObjectStore store = openStore(kind)) {
-            JsonNode manifest = JsonMapper.shared().readTree(store.readObject("_latest.json").orElseThrow());
-            assertThat(manifest.get("files")).hasSize(manifest.get("slice_count").asInt());
+            JsonNode manifest = JsonMapper.shared()
+                    .readTree(store.readObject("_latest.json").orElseThrow());
+            assertThat(manifest.get("files"))
+                    .hasSize(manifest.get("slice_count").asInt());
             for (JsonNode file : manifest.get("files")) {
                 byte[] bytes = store.readObject(file.get("path").asString()).orElseThrow();
-                assertThat(Sha256.computeHex(bytes)).isEqualTo(file.get("sha256").asString());
+                assertThat(Sha256.computeHex(bytes))
+                        .isEqualTo(file.get("sha256").asString());
                 Files.write(copies.resolve(file.get("slice") + ".parquet"), bytes);
             }
         }

@@ -2,8 +2,6 @@ package io.ruthven.tables.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Stream;
-import java.util.Set;
 import io.ruthven.cli.testing.CommandResult;
 import io.ruthven.protocol.Sha256;
 import io.ruthven.tables.store.ObjectStore;
@@ -12,7 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -47,23 +47,31 @@ class S3JobsTest {
     void backupRestoresAfterAnInterruptionAndADamagedBase() throws Exception {
         String base = url + "/base";
         try (S3Proxy proxy = S3Proxy.refuseRequests(line -> line.matches("PUT .*backup.json"))) {
-            book.runAt(proxy.getEndpoint(), "backup", "--output-directory", base).assertExitStatus(1);
+            book.runAt(proxy.getEndpoint(), "backup", "--output-directory", base)
+                    .assertExitStatus(1);
         }
-        assertThat(restoreBackup(base, directory.resolve("new")).assertExitStatus(2).err())
+        assertThat(restoreBackup(base, directory.resolve("new"))
+                        .assertExitStatus(2)
+                        .err())
                 .contains(base + "/ is not a complete backup");
         book.runCommand("backup", "--output-directory", base).assertExitStatus(0);
         restoreBackup(base, directory.resolve("new")).assertExitStatus(0);
-        assertThat(book.runCommand("backup", "--output-directory", base).assertExitStatus(2).err())
+        assertThat(book.runCommand("backup", "--output-directory", base)
+                        .assertExitStatus(2)
+                        .err())
                 .contains("already holds backup.json");
 
         book.bookRound("2026-03-02");
-        assertThat(book.runCommand("backup", "--output-directory", url + "/second", "--previous", base).assertExitStatus(0).err())
+        assertThat(book.runCommand("backup", "--output-directory", url + "/second", "--previous", base)
+                        .assertExitStatus(0)
+                        .err())
                 .doesNotContain("downloading " + getFirstHistoryKey(base));
         try (ObjectStore store = services.openStore(base)) {
             store.deleteObject(getFirstHistoryKey(base));
         }
         restoreBackup(base, directory.resolve("damaged")).assertExitStatus(1);
-        book.runCommand("backup", "--output-directory", url + "/third", "--previous", base).assertExitStatus(0);
+        book.runCommand("backup", "--output-directory", url + "/third", "--previous", base)
+                .assertExitStatus(0);
 
         List<String> backedUpRows = book.computeRows();
         Path cuts = directory.resolve("cuts");
@@ -80,32 +88,39 @@ class S3JobsTest {
     void dateClosesOnlyOnceItsArchiveIsStored() throws IOException {
         book.bookRound("2026-03-03");
         try (S3Proxy proxy = S3Proxy.refuseRequests(line -> line.matches("PUT .*/fills-.*"))) {
-            assertThat(runEod(proxy.getEndpoint(), "2026-03-03").assertExitStatus(1).err())
+            assertThat(runEod(proxy.getEndpoint(), "2026-03-03")
+                            .assertExitStatus(1)
+                            .err())
                     .contains("cannot write " + url + "/fills-2026-03-02.csv.gz");
         }
         book.bookRound("2026-03-02");
         try (S3Proxy proxy = S3Proxy.refuseRequests(line -> line.matches("PUT .*/manifest.json"))) {
             runEod(proxy.getEndpoint(), "2026-03-03", "--confirm").assertExitStatus(1);
         }
-        JsonNode result = runEod(services.s3Endpoint(), "2026-03-03").assertExitStatus(0).getJson();
+        JsonNode result =
+                runEod(services.s3Endpoint(), "2026-03-03").assertExitStatus(0).getJson();
 
         assertThat(result.get("closed_dates").toString()).isEqualTo("[\"2026-03-02\"]");
         assertThat(result.get("files").propertyNames()).contains("fills-2026-03-02.csv.gz", "positions.parquet");
         assertThat(verifyExtract("")).contains(result);
-        assertThat(runEod(services.s3Endpoint(), "2026-03-04").assertExitStatus(1).err())
+        assertThat(runEod(services.s3Endpoint(), "2026-03-04")
+                        .assertExitStatus(1)
+                        .err())
                 .contains("the output directory " + url + "/ holds the extract of 2026-03-03");
     }
 
     @Test
     void restatementResumesAfterEachWrite() throws IOException {
-        JsonNode first = runEod(services.s3Endpoint(), "2026-03-02").assertExitStatus(0).getJson();
+        JsonNode first =
+                runEod(services.s3Endpoint(), "2026-03-02").assertExitStatus(0).getJson();
         book.bookRound("2026-03-02");
         JsonNode second = book.cluster.runJson(
                 "eod", "--trade-date", "2026-03-02", "--restate", "--output-directory", directory.resolve("local"));
 
         AtomicInteger writeCount = new AtomicInteger();
         int runCount = 0;
-        try (S3Proxy proxy = S3Proxy.refuseRequests(line -> line.matches("(PUT|DELETE) .*") && writeCount.incrementAndGet() > 1)) {
+        try (S3Proxy proxy =
+                S3Proxy.refuseRequests(line -> line.matches("(PUT|DELETE) .*") && writeCount.incrementAndGet() > 1)) {
             for (CommandResult result = runEod(proxy.getEndpoint(), "2026-03-02");
                     result.exitStatus() != 0;
                     result = runEod(proxy.getEndpoint(), "2026-03-02")) {
@@ -133,7 +148,8 @@ class S3JobsTest {
     /** Returns the manifest under {@code prefix}, if any, after comparing every file with it. */
     private Optional<JsonNode> verifyExtract(String prefix) throws IOException {
         try (ObjectStore store = services.openStore(url)) {
-            Optional<JsonNode> manifest = store.readObject(prefix + "manifest.json").map(JsonMapper.shared()::readTree);
+            Optional<JsonNode> manifest =
+                    store.readObject(prefix + "manifest.json").map(JsonMapper.shared()::readTree);
             for (var file : manifest.map(json -> json.get("files").properties()).orElse(Set.of())) {
                 assertThat(store.readObject(prefix + file.getKey()).map(Sha256::computeHex))
                         .as(prefix + file.getKey())

@@ -75,7 +75,8 @@ final class S3Proxy implements AutoCloseable {
             }
             Matcher length = CONTENT_LENGTH.matcher(head);
             byte[] body = input.readNBytes(length.find() ? Integer.parseInt(length.group(1)) : 0);
-            String response = fault.respondTo(head.substring(0, head.indexOf(" HTTP/")), () -> forwardRequest(head, body));
+            String response =
+                    fault.respondTo(head.substring(0, head.indexOf(" HTTP/")), () -> forwardRequest(head, body));
             client.getOutputStream().write(response.getBytes(ISO_8859_1));
             return true;
         }

@@ -38,7 +38,8 @@ class S3StoreTest {
                 });
                 ObjectStore store = Services.openStore(url, proxy.getEndpoint());
                 ObjectStore direct = services.openStore(url)) {
-            assertThat(store.createObject("a", output -> output.write(bytes)).size()).isEqualTo(size);
+            assertThat(store.createObject("a", output -> output.write(bytes)).size())
+                    .isEqualTo(size);
             assertThat(commitCount).hasValueGreaterThan(1);
             assertThatThrownBy(() -> direct.createObject("a", output -> output.write(new byte[size])))
                     .isInstanceOf(ObjectConflictException.class);
@@ -71,7 +72,9 @@ class S3StoreTest {
                 });
                 ObjectStore store = Services.openStore(url, proxy.getEndpoint())) {
             store.createObject("a", output -> output.write(7));
-            assertThatIOException().isThrownBy(() -> store.listObjects("")).withMessageStartingWith("cannot list " + url);
+            assertThatIOException()
+                    .isThrownBy(() -> store.listObjects(""))
+                    .withMessageStartingWith("cannot list " + url);
         }
     }
 
@@ -83,13 +86,16 @@ class S3StoreTest {
                 });
                 ObjectStore store = Services.openStore(url, proxy.getEndpoint())) {
             store.createObject("a", output -> output.write(new byte[100]));
-            assertThatIOException().isThrownBy(() -> store.readObject("a")).withMessageStartingWith("cannot read " + url);
+            assertThatIOException()
+                    .isThrownBy(() -> store.readObject("a"))
+                    .withMessageStartingWith("cannot read " + url);
         }
     }
 
     @Test
     void listingHasAllPagesAndNoSiblingPrefix() throws IOException {
-        List<String> keys = IntStream.range(0, 1100).mapToObj(index -> "a b+c/" + index).toList();
+        List<String> keys =
+                IntStream.range(0, 1100).mapToObj(index -> "a b+c/" + index).toList();
         try (ObjectStore store = services.openStore(url);
                 ObjectStore sibling = services.openStore(url + "2")) {
             sibling.createObject("other", output -> {});

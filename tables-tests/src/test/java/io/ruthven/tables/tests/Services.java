@@ -51,8 +51,9 @@ record Services(String s3Endpoint, String postgresUrl, String postgresPassword, 
 
     private static Services startServices() {
         // The command ends when this JVM's end of its standard input closes.
-        String command = "echo \"$AWS_ENDPOINT_URL jdbc:postgresql://$PGHOST:$PGPORT/$PGDATABASE?user=$PGUSER $PGPASSWORD\";"
-                + " cat";
+        String command =
+                "echo \"$AWS_ENDPOINT_URL jdbc:postgresql://$PGHOST:$PGPORT/$PGDATABASE?user=$PGUSER $PGPASSWORD\";"
+                        + " cat";
         try {
             Process process = new ProcessBuilder("./with-services", "sh", "-c", command)
                     .redirectErrorStream(true)

@@ -111,7 +111,8 @@ record S3Upload(
                                 .uploadId(uploadId)
                                 .partNumber(number)
                                 .contentMD5(Md5Utils.md5AsBase64(bytes))
-                                .overrideConfiguration(options -> options.apiCallAttemptTimeout(computeTimeout(bytes.length))),
+                                .overrideConfiguration(
+                                        options -> options.apiCallAttemptTimeout(computeTimeout(bytes.length))),
                         RequestBody.fromBytes(bytes))
                 .eTag();
         return CompletedPart.builder().partNumber(number).eTag(tag).build();
