@@ -45,7 +45,8 @@ final class PageQueue implements FeedListener, AutoCloseable {
         Request.SubscribeToFeed request = new Request.SubscribeToFeed(
                 new Watermark(afterPosition, 0),
                 sliceCount,
-                IntStream.rangeClosed(slices.first(), slices.last()).boxed().toList());
+                IntStream.rangeClosed(slices.first(), slices.last()).boxed().toList(),
+                true);
         subscription = FeedSubscription.start(
                 client, client.getBulkConnector().getLoops(1).get(0), request, slices.first(), this);
     }

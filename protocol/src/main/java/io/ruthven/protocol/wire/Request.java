@@ -213,12 +213,21 @@ public sealed interface Request extends Message {
         }
     }
 
-    /** Answered without end by {@link Response.Answer} fragments that each hold a {@code FeedPage} of {@code slices}. */
-    record SubscribeToFeed(Watermark after, int sliceCount, List<Integer> slices) implements Request {
+    /**
+     * Answered without end by {@link Response.Answer} fragments that each hold a {@code FeedPage} of {@code slices}.
+     *
+     * @param isLiveBook whether to get pages only every 20 ms and at once at a cut, and no other event
+     */
+    record SubscribeToFeed(Watermark after, int sliceCount, List<Integer> slices, boolean isLiveBook) implements Request {
+        public SubscribeToFeed(Watermark after, int sliceCount, List<Integer> slices) {
+            this(after, sliceCount, slices, false);
+        }
+
         @Override
         public void encodeFields(ByteWriter writer) {
             after.encode(writer);
             writer.writeVarLong(sliceCount).writeList(slices, (slice, output) -> output.writeByte(slice));
+            writer.writeBoolean(isLiveBook);
         }
     }
 

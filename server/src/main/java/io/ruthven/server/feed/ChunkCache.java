@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The chunks that some subscriber will soon need, by their start. They may overlap. */
 final class ChunkCache {
+    /** The {@code length} positions that a subscriber is about to read. */
+    record Window(FeedOffset start, long length) {}
+
     private final FeedLimits limits;
     private final Map<FeedOffset, FeedChunk> chunksOldestFirst = new LinkedHashMap<>();
     private final NavigableSet<FeedOffset> starts = new TreeSet<>();
@@ -24,6 +27,15 @@ final class ChunkCache {
     @Nullable
     FeedChunk findChunk(FeedOffset start) {
         return chunksOldestFirst.get(start);
+    }
+
+    /** Returns the end of the consecutive chunks from {@code start}, which is {@code start} if there is none. */
+    FeedOffset skipChunks(FeedOffset start) {
+        FeedOffset offset = start;
+        for (FeedChunk chunk = findChunk(offset); chunk != null; chunk = findChunk(offset)) {
+            offset = chunk.end();
+        }
+        return offset;
     }
 
     /** Returns the position at which a scan from {@code start} must end to meet the next chunk, or {@code maxPosition}. */
@@ -41,14 +53,14 @@ final class ChunkCache {
         }
     }
 
-    /** Drops the chunks that none of the ascending {@code subscriberOffsets} is about to reach, then the oldest above the limit. */
-    void evictChunks(List<FeedOffset> subscriberOffsets) {
+    /** Drops the chunks that lie in none of {@code windows}, which ascend by their starts, then the oldest above the limit. */
+    void evictChunks(List<Window> windows) {
         FeedOffset gapStart = FeedOffset.after(0);
-        for (FeedOffset offset : subscriberOffsets) {
-            if (gapStart.compareTo(offset) < 0) {
-                removeChunks(starts.subSet(gapStart, true, offset, false));
+        for (Window window : windows) {
+            if (gapStart.compareTo(window.start) < 0) {
+                removeChunks(starts.subSet(gapStart, true, window.start, false));
             }
-            gapStart = FeedOffset.after(offset.position() + limits.getSharingDistance());
+            gapStart = FeedOffset.after(Math.max(gapStart.position() - 1, window.start.position() + window.length));
         }
         removeChunks(starts.tailSet(gapStart, true));
         for (Iterator<FeedChunk> oldest = chunksOldestFirst.values().iterator(); byteCount > limits.getCacheBytes(); ) {

@@ -3,10 +3,12 @@ package io.ruthven.server.feed;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.runtime.Clock;
+import io.ruthven.server.feed.ChunkCache.Window;
 import io.ruthven.server.feed.ScanScheduler.Outcome;
 import io.ruthven.server.feed.ScanScheduler.Scan;
 import io.ruthven.server.settings.FeedLimits;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -77,6 +79,11 @@ final class FeedDispatcher {
         });
     }
 
+    /** Sends the pages that live books have been waiting for since the last source. */
+    void sendDelayedPages() {
+        thread.execute(this::serveSubscribers);
+    }
+
     private void serveSubscribers() {
         if (source != null) {
             FeedSource current = source;
@@ -87,18 +94,24 @@ final class FeedDispatcher {
             scans.cancelWaitingScans();
         }
         scans.startScans();
-        cache.evictChunks(
-                subscribers.stream().map(Subscriber::getOffset).sorted().toList());
+        evictChunks();
+    }
+
+    private void evictChunks() {
+        cache.evictChunks(subscribers.stream()
+                .map(subscriber -> new Window(subscriber.getOffset(), subscriber.getDensity().getSharingDistance()))
+                .sorted(Comparator.comparing(Window::start))
+                .toList());
     }
 
     private void serveSubscriber(Subscriber subscriber, FeedSource current) {
-        FeedOffset offset = subscriber.getOffset();
-        if (!subscriber.isWritable()) {
+        long nowNs = clock.getMonotonicNs();
+        if (!subscriber.isPageDue(current, nowNs)) {
             return;
         }
-        if (offset.position() <= current.position()
-                && !isLate(subscriber, current)
-                && cache.findChunk(offset) == null) {
+        // A live book's page spans the chunks of several extractions, the last of which may be missing.
+        FeedOffset offset = subscriber.isLiveBook() ? cache.skipChunks(subscriber.getOffset()) : subscriber.getOffset();
+        if (offset.position() <= current.position() && !isLate(subscriber, current) && cache.findChunk(offset) == null) {
             acceptOutcome(
                     scans.runScanNow(new Scan(current.history(), offset, cache.limitScan(offset, current.position()))));
         }
@@ -107,54 +120,58 @@ final class FeedDispatcher {
                     cache,
                     limits.getPageBytes(),
                     current,
-                    clock.getMonotonicNs(),
+                    nowNs,
                     () -> thread.execute(() -> resumeSubscriber(subscriber)));
         }
         if (isLate(subscriber, current)) {
-            requestScans(subscriber.getOffset(), current);
+            requestScans(subscriber, current);
         }
     }
 
-    /** At the tail nothing is due before the next source, and that is by far the most frequent call. */
+    /** By far the most frequent call, so it visits no other subscriber unless this one needs scans. */
     private void resumeSubscriber(Subscriber subscriber) {
         if (source != null && subscribers.contains(subscriber)) {
             subscriber.markAsWritable();
-            if (subscriber.getOffset().position() <= source.position()) {
+            if (isLate(subscriber, source)) {
                 serveSubscribers();
+            } else if (subscriber.getOffset().position() <= source.position()) {
+                serveSubscriber(subscriber, source);
             }
         }
     }
 
-    private boolean isLate(Subscriber subscriber, FeedSource current) {
-        return current.position() - subscriber.getOffset().position() >= limits.tailPositionCount();
+    private static boolean isLate(Subscriber subscriber, FeedSource current) {
+        return current.position() - subscriber.getOffset().position()
+                >= subscriber.getDensity().getTailPositionCount();
     }
 
     /** Reads ahead on the threads that other groups of late subscribers leave idle. */
-    private void requestScans(FeedOffset firstOffset, FeedSource current) {
+    private void requestScans(Subscriber requester, FeedSource current) {
+        long scanLength = requester.getDensity().getScanPositionCount();
         long groupCount = subscribers.stream()
                 .filter(subscriber -> isLate(subscriber, current))
-                .mapToLong(subscriber -> subscriber.getOffset().position() / limits.getSharingDistance())
+                .mapToLong(subscriber ->
+                        subscriber.getOffset().position() / requester.getDensity().getSharingDistance())
                 .distinct()
                 .count();
         long readAheadCount = limits.scanThreadCount() / Math.max(1, groupCount);
-        long lastPosition =
-                Math.min(current.position(), getScanEnd(firstOffset) + readAheadCount * limits.scanPositionCount());
-        for (FeedOffset offset = firstOffset; offset.position() <= lastPosition; ) {
-            FeedChunk chunk = cache.findChunk(offset);
-            Scan scan = chunk == null ? scans.findScan(offset) : null;
-            if (chunk != null) {
-                offset = chunk.end();
-            } else if (scan != null) {
+        long lastPosition = Math.min(
+                current.position(), getScanEnd(requester.getOffset(), scanLength) + readAheadCount * scanLength);
+        for (FeedOffset offset = cache.skipChunks(requester.getOffset());
+                offset.position() <= lastPosition;
+                offset = cache.skipChunks(offset)) {
+            Scan scan = scans.findScan(offset);
+            if (scan != null) {
                 offset = FeedOffset.after(scan.lastPosition());
             } else {
-                long scanEnd = cache.limitScan(offset, Math.min(lastPosition, getScanEnd(offset)));
+                long scanEnd = cache.limitScan(offset, Math.min(lastPosition, getScanEnd(offset, scanLength)));
                 scans.addScan(new Scan(current.history(), offset, scanEnd));
             }
         }
     }
 
-    private long getScanEnd(FeedOffset offset) {
-        return ((offset.position() - 1) / limits.scanPositionCount() + 1) * limits.scanPositionCount();
+    private static long getScanEnd(FeedOffset offset, long scanLength) {
+        return ((offset.position() - 1) / scanLength + 1) * scanLength;
     }
 
     private void acceptOutcome(Outcome outcome) {

@@ -1,6 +1,7 @@
 package io.ruthven.server.feed;
 
 import io.ruthven.consensus.ReplicatedLog;
+import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.slice.Slices;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.ReadBarrier;
@@ -44,6 +45,8 @@ public final class FeedService {
     private long publishedPosition;
     private boolean isPaused;
     private boolean isHeartbeatPending;
+    private boolean areDelayedPagesScheduled;
+    private long cutPosition;
 
     public FeedService(
             FeedLimits limits,
@@ -78,11 +81,28 @@ public final class FeedService {
         if (state.getPosition() > publishedPosition
                 && (!isPaused || state.getLastMarkerPosition() > publishedPosition)) {
             getDispatcher().publishSource(captureSource());
+            scheduleDelayedPages();
             if (!isPaused) {
                 isPaused = true;
                 loop.schedule(PUBLISH_INTERVAL_NS, () -> isPaused = false);
             }
         }
+    }
+
+    /** The last commands before a pause reach live books without a further publication. */
+    private void scheduleDelayedPages() {
+        if (areDelayedPagesScheduled) {
+            return;
+        }
+        areDelayedPagesScheduled = true;
+        long position = publishedPosition;
+        loop.schedule(Subscriber.LIVE_BOOK_INTERVAL_NS, () -> {
+            areDelayedPagesScheduled = false;
+            getDispatcher().sendDelayedPages();
+            if (publishedPosition != position) {
+                scheduleDelayedPages();
+            }
+        });
     }
 
     /** Returns whether there are subscribers. Ends them if the replica has stopped serving, or replaced its state. */
@@ -101,7 +121,7 @@ public final class FeedService {
         }
         checkPublishedState();
         publishedState = applier.getState();
-        getDispatcher().addSubscriber(new Subscriber(request, connectionLoop, responder), captureSource());
+        getDispatcher().addSubscriber(new Subscriber(request, limits, connectionLoop, responder), captureSource());
         scheduleHeartbeat();
     }
 
@@ -135,8 +155,14 @@ public final class FeedService {
 
     private FeedSource captureSource() {
         LogState log = applier.getState().getLog();
+        if (applier.getState().getLastMarkerPosition() > publishedPosition) {
+            cutPosition = applier.getState().getCuts().getUnconfirmedCuts().stream()
+                    .mapToLong(CutInfo::position)
+                    .max()
+                    .orElse(0);
+        }
         publishedPosition = log.getPosition();
-        return new FeedSource(applier.getHistory(), publishedPosition, log::getTermAt);
+        return new FeedSource(applier.getHistory(), publishedPosition, log::getTermAt, cutPosition);
     }
 
     private void scheduleHeartbeat() {

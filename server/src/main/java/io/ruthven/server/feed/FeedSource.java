@@ -4,8 +4,12 @@ import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.state.history.FillHistory;
 import java.util.function.LongUnaryOperator;
 
-/** The history up to an applied position, for any thread. {@code terms} maps each such position to its term. */
-record FeedSource(FillHistory history, long position, LongUnaryOperator terms) {
+/**
+ * The history up to an applied position, for any thread. {@code terms} maps each such position to its term.
+ *
+ * @param cutPosition that of the newest unconfirmed cut, or 0
+ */
+record FeedSource(FillHistory history, long position, LongUnaryOperator terms, long cutPosition) {
     Watermark getWatermark(long appliedPosition) {
         return new Watermark(appliedPosition, terms.applyAsLong(appliedPosition));
     }

@@ -1,12 +1,15 @@
 package io.ruthven.server.feed;
 
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.feed.FeedEvent;
 import io.ruthven.protocol.feed.FeedPage;
 import io.ruthven.protocol.wire.Request.SubscribeToFeed;
 import io.ruthven.protocol.wire.Responder;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.server.settings.FeedLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -17,6 +20,11 @@ final class Subscriber {
     /** Covers a page's fields, a marker and the header of each section. */
     private static final int PAGE_OVERHEAD_BYTES = 4 << 10;
 
+    /** A hundred live books at the rate of shard servers would be 50,000 pages a second. */
+    static final long LIVE_BOOK_INTERVAL_NS = 20_000_000;
+
+    private final boolean isLiveBook;
+    private final DensityEstimate density;
     private final int sliceCount;
     private final int[] slices;
     private final Executor connectionLoop;
@@ -30,7 +38,12 @@ final class Subscriber {
     private boolean isHeartbeatDue = true;
     private long lastPageNs;
 
-    Subscriber(SubscribeToFeed request, Executor connectionLoop, Responder responder) {
+    /** Whether the last page ended before the position that was applied then. */
+    private boolean isBehind = true;
+
+    Subscriber(SubscribeToFeed request, FeedLimits limits, Executor connectionLoop, Responder responder) {
+        isLiveBook = request.isLiveBook();
+        density = new DensityEstimate(limits);
         this.connectionLoop = connectionLoop;
         this.responder = responder;
         sliceCount = request.sliceCount();
@@ -45,6 +58,24 @@ final class Subscriber {
 
     FeedOffset getOffset() {
         return offset;
+    }
+
+    boolean isLiveBook() {
+        return isLiveBook;
+    }
+
+    DensityEstimate getDensity() {
+        return density;
+    }
+
+    /** Returns whether the subscriber takes a page now. */
+    boolean isPageDue(FeedSource source, long nowNs) {
+        return isWritable
+                && (!isLiveBook
+                        || isBehind
+                        || isHeartbeatDue
+                        || source.cutPosition() >= offset.position()
+                        || nowNs - lastPageNs >= LIVE_BOOK_INTERVAL_NS);
     }
 
     boolean isWritable() {
@@ -77,7 +108,8 @@ final class Subscriber {
         for (FeedChunk chunk = cache.findChunk(offset); chunk != null; chunk = cache.findChunk(offset)) {
             chunks.add(chunk);
             offset = chunk.end();
-            event = chunk.event();
+            density.addChunk(chunk);
+            event = selectEvent(chunk.event());
             for (int slice : slices) {
                 byteCount += chunk.countBytes(slice, sliceCount);
             }
@@ -96,11 +128,19 @@ final class Subscriber {
                 source.getWatermark(chunks.isEmpty() ? afterPosition : offset.position() - (isComplete ? 1 : 0));
         PendingPage page = new PendingPage(afterPosition, end, isComplete, chunks, byteCount, event);
         afterPosition = isComplete ? end.position() : afterPosition;
+        isBehind = afterPosition < source.position();
         isWritable = false;
         isHeartbeatDue = false;
         lastPageNs = nowNs;
         connectionLoop.execute(() -> responder.respond(
                 new Response.Answer(source.getWatermark(source.position()), false, encodePage(page)), onWritable));
+    }
+
+    /** Watches and reads can make thousands of events a second, which a live book ignores. */
+    private @Nullable FeedEvent selectEvent(@Nullable FeedEvent event) {
+        boolean isSelected = event != null
+                && (!isLiveBook || event.command() instanceof CreateCut || event.command() instanceof PinEndOfDay);
+        return isSelected ? event : null;
     }
 
     private record PendingPage(

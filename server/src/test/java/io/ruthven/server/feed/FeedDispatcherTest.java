@@ -69,6 +69,7 @@ class FeedDispatcherTest {
     private final FeedDispatcher dispatcher = new FeedDispatcher(
             LIMITS, createProxy(Clock.class, arguments -> nowNs), ownerTasks::add, scanTasks::add, () -> {});
     private long scannedPositionCount;
+    private long scannedRecordCount;
     private long deletedPosition;
     private int fillCount;
 
@@ -103,12 +104,17 @@ class FeedDispatcherTest {
                 case 3, 4, 5 -> applyFills(random.nextInt(30));
                 case 6, 7, 8 -> dispatcher.publishSource(captureSource());
                 case 9 -> dispatcher.sendHeartbeats();
+                case 25 -> subscribeLiveBook(random.nextLong(state.getPosition()), random.nextInt(4));
+                case 26 -> nowNs += 5_000_000;
                 case 10, 11, 12, 13, 14 -> runNextTask(scanTasks);
                 case 15, 16, 17, 18, 19, 20, 21, 22, 23, 24 -> runNextTask(ownerTasks);
                 default -> runNextTask(subscribers.get(random.nextInt(subscribers.size())).acknowledgements);
             }
         }
         dispatcher.publishSource(captureSource());
+        runUntilIdle();
+        nowNs += Subscriber.LIVE_BOOK_INTERVAL_NS;
+        dispatcher.sendDelayedPages();
         runUntilIdle();
 
         subscribers.forEach(TestSubscriber::assertIsComplete);
@@ -140,6 +146,39 @@ class FeedDispatcherTest {
 
         subscribers.forEach(TestSubscriber::assertIsComplete);
         assertThat(scannedPositionCount).isLessThan(state.getPosition() * 3 / 2);
+    }
+
+    @Test
+    void liveBookGetsAPageEveryIntervalAndAtOnceAtACut() {
+        TestSubscriber server = subscribe(state.getPosition(), 4, List.of(0));
+        TestSubscriber book = subscribeLiveBook(state.getPosition(), 0);
+        runUntilIdle();
+        for (int round = 0; round < 35; round++) {
+            nowNs += Subscriber.LIVE_BOOK_INTERVAL_NS / 10;
+            applyFills(1);
+            dispatcher.publishSource(captureSource());
+            runUntilIdle(false);
+        }
+        assertThat(List.of(server.pageCount, book.pageCount)).containsExactly(35, 3);
+
+        applyCommand(new CreateCut("cut", ""));
+        cutPositions.add(state.getPosition());
+        dispatcher.publishSource(captureSource());
+        runUntilIdle(false);
+
+        subscribers.forEach(TestSubscriber::assertIsComplete);
+        assertThat(scannedPositionCount).isEqualTo(36);
+    }
+
+    @Test
+    void lateSubscribersScanLargeCommandsAboutOnce() {
+        Stream.generate(() -> createGroup(16)).limit(1500).forEach(this::applyCommand);
+        IntStream.range(0, 8).forEach(slice -> subscribe(slice, 8, List.of(slice)));
+
+        runUntilIdle();
+
+        subscribers.forEach(TestSubscriber::assertIsComplete);
+        assertThat(scannedRecordCount).isLessThan(fillCount * 5L / 4);
     }
 
     @Test
@@ -180,7 +219,7 @@ class FeedDispatcherTest {
                 .toList();
 
         cache.addChunks(chunks);
-        cache.evictChunks(List.of(FeedOffset.after(100)));
+        cache.evictChunks(List.of(new ChunkCache.Window(FeedOffset.after(100), LIMITS.getSharingDistance())));
         assertThat(chunks.stream().filter(chunk -> cache.findChunk(chunk.start()) != null))
                 .hasSize((int) (LIMITS.getCacheBytes() / chunks.get(0).getMemoryBytes()))
                 .allMatch(chunk -> chunk.start().position() <= 101 + LIMITS.getSharingDistance());
@@ -193,19 +232,30 @@ class FeedDispatcherTest {
             throw new HistoryDeletedException(firstPosition, deletedPosition + 1);
         }
         scannedPositionCount += lastPosition - firstPosition + 1;
-        return List.of(contents.openCursor(firstPosition, lastPosition));
+        HistoryCursor cursor = contents.openCursor(firstPosition, lastPosition);
+        return List.of(() -> {
+            scannedRecordCount++;
+            return cursor.readNext();
+        });
     }
 
     private TestSubscriber subscribe(long afterPosition, int sliceCount, List<Integer> slices) {
-        TestSubscriber subscriber =
-                new TestSubscriber(new SubscribeToFeed(new Watermark(afterPosition, 0), sliceCount, slices));
+        return subscribe(new SubscribeToFeed(new Watermark(afterPosition, 0), sliceCount, slices));
+    }
+
+    private TestSubscriber subscribeLiveBook(long afterPosition, int slice) {
+        return subscribe(new SubscribeToFeed(new Watermark(afterPosition, 0), 4, List.of(slice), true));
+    }
+
+    private TestSubscriber subscribe(SubscribeToFeed request) {
+        TestSubscriber subscriber = new TestSubscriber(request);
         subscribers.add(subscriber);
-        dispatcher.addSubscriber(new Subscriber(subscriber.request, Runnable::run, subscriber), captureSource());
+        dispatcher.addSubscriber(new Subscriber(subscriber.request, LIMITS, Runnable::run, subscriber), captureSource());
         return subscriber;
     }
 
     private FeedSource captureSource() {
-        return new FeedSource(history, state.getPosition(), state.getLog()::getTermAt);
+        return new FeedSource(history, state.getPosition(), state.getLog()::getTermAt, cutPositions.stream().reduce(0L, Math::max));
     }
 
     private void runUntilIdle() {
@@ -276,6 +326,7 @@ class FeedDispatcherTest {
         final List<Long> eventPositions = new ArrayList<>();
         long position;
         long incompletePosition;
+        int pageCount;
         int incompletePageCount;
         boolean isPaused;
 
@@ -306,6 +357,7 @@ class FeedDispatcherTest {
                 assertThat(page.sections()).isEmpty();
                 return;
             }
+            pageCount++;
             assertThat(incompletePosition).isIn(0L, page.position());
             incompletePosition = page.isComplete() ? 0 : page.position();
             incompletePageCount += page.isComplete() ? 0 : 1;
