@@ -7,29 +7,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /** The commands of a whole input, in one spool per segment. */
-final class CheckedInput implements Closeable {
-    private static final int PROGRESS_INTERVAL_LINES = 4096;
-
+final class CheckedInput implements SegmentReader, Closeable {
     private final List<CommandSpool> spools = new ArrayList<>();
 
-    /** Reads each segment on its own thread. Of several errors, it throws the one that comes first in the input. */
-    void readSegments(List<? extends CommandSource> segments, Progress progress) throws IOException {
-        AtomicLong lineCount = new AtomicLong();
-        List<CompletableFuture<Void>> readers = new ArrayList<>();
-        for (CommandSource segment : segments) {
-            CommandSpool spool = new CommandSpool();
-            spools.add(spool);
-            Runnable reader = () -> segment.readCommands(command -> {
-                spool.appendCommand(command);
-                if (command.lineNumber() % PROGRESS_INTERVAL_LINES < command.rowCount()) {
-                    progress.reportCount(lineCount.addAndGet(PROGRESS_INTERVAL_LINES));
-                }
-            });
-            readers.add(CompletableFuture.runAsync(reader, task -> new Thread(task, "input-reader").start()));
-        }
-        readers.forEach(CompletableFuture::join);
+    @Override
+    public Consumer<InputCommand> openSegment() {
+        CommandSpool spool = new CommandSpool();
+        spools.add(spool);
+        return spool::appendCommand;
     }
 
     void replayCommands(CommandSpool.Visitor visitor) throws IOException {

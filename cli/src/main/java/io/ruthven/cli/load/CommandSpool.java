@@ -2,6 +2,7 @@ package io.ruthven.cli.load;
 
 import io.ruthven.cli.framework.CommandFailedException;
 import io.ruthven.cli.framework.ErrorReporter;
+import io.ruthven.cli.load.sort.TemporaryFile;
 import io.ruthven.csv.booking.RowRejectedException;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
@@ -12,6 +13,8 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Holds an input's encoded commands in a temporary file until all of it has been checked. The input is thus parsed once,
@@ -29,18 +32,9 @@ final class CommandSpool implements Closeable {
         default void onUnknownName(long lineNumber, Reason reason, String description) {}
     }
 
-    private final RandomAccessFile file;
+    private final TemporaryFile file = new TemporaryFile();
+    private final List<Integer> blockLengths = new ArrayList<>();
     private final ByteWriter block = new ByteWriter(2 * BLOCK_BYTES);
-
-    CommandSpool() throws IOException {
-        Path path = createTemporaryFile();
-        try {
-            file = new RandomAccessFile(path.toFile(), "rw");
-        } finally {
-            // An unlinked file is freed even if the process is killed.
-            Files.delete(path);
-        }
-    }
 
     void appendCommand(InputCommand command) {
         if (command instanceof InputCommand.Rejected rejected) {
@@ -59,10 +53,10 @@ final class CommandSpool implements Closeable {
     /** Passes every command to {@code visitor}, in order. */
     void replayCommands(Visitor visitor) throws IOException {
         writeBlock();
-        file.seek(0);
-        while (file.getFilePointer() < file.length()) {
-            int length = file.readInt();
-            file.readFully(block.getArray(), 0, length);
+        long offset = 0;
+        for (int length : blockLengths) {
+            file.readBlock(offset, block.getArray(), 0, length);
+            offset += length;
             replayBlock(new ByteReader(block.getArray(), 0, length), visitor);
         }
     }
@@ -104,28 +98,8 @@ final class CommandSpool implements Closeable {
     }
 
     private void writeBlock() {
-        try {
-            file.writeInt(block.getLength());
-            file.write(block.getArray(), 0, block.getLength());
-            block.clear();
-        } catch (IOException e) {
-            throw createWriteError(e);
-        }
-    }
-
-    private static Path createTemporaryFile() {
-        try {
-            return Files.createTempFile("ruthven-load-", ".tmp");
-        } catch (IOException e) {
-            throw createWriteError(e);
-        }
-    }
-
-    private static CommandFailedException createWriteError(IOException cause) {
-        return new CommandFailedException(
-                "cannot write a temporary file in " + System.getProperty("java.io.tmpdir") + ": "
-                        + ErrorReporter.describeFailure(cause)
-                        + "; set TMPDIR to another directory. Nothing was loaded",
-                cause);
+        file.appendBlock(block.getArray(), block.getLength());
+        blockLengths.add(block.getLength());
+        block.clear();
     }
 }

@@ -22,11 +22,17 @@ final class CommandSubmitter implements CommandSpool.Visitor, ResultListener {
     private volatile @Nullable Result timedOut;
 
     CommandSubmitter(List<RuthvenClient> clients, RateLimiter rateLimiter, LoadReport report) {
+        this(clients, rateLimiter, report, report);
+    }
+
+    /** {@code listener} passes each result on to {@code report}. */
+    CommandSubmitter(
+            List<RuthvenClient> clients, RateLimiter rateLimiter, LoadReport report, ResultWindow.Listener listener) {
         this.clients = clients;
         clients.forEach(RuthvenClient::stopAtFirstTimeout);
         this.rateLimiter = rateLimiter;
         this.report = report;
-        this.window = new ResultWindow(WINDOW_CAPACITY, report);
+        this.window = new ResultWindow(WINDOW_CAPACITY, listener);
     }
 
     @Override

@@ -27,6 +27,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -38,7 +40,7 @@ abstract class CsvLoadCommand extends BaseCommand {
     private static final int MAX_CONNECTIONS = 256;
     private static final long MIN_SEGMENT_BYTES = 4 << 20;
 
-    @Parameters(paramLabel = "FILE", description = "The input file; /dev/stdin reads a pipe.")
+    @Parameters(index = "0", paramLabel = "FILE", description = "The input file; /dev/stdin reads a pipe.")
     Path file;
 
     @Option(names = "--results", paramLabel = "FILE", description = "Write row,status,position,reason for every row.")
@@ -59,7 +61,7 @@ abstract class CsvLoadCommand extends BaseCommand {
     @Mixin
     private ClientOptions clientOptions;
 
-    private interface ResultProducer {
+    interface ResultProducer {
         void produceResults(LoadReport report) throws IOException;
     }
 
@@ -99,31 +101,37 @@ abstract class CsvLoadCommand extends BaseCommand {
 
     ExitStatus loadFile(List<RuthvenClient> clients) throws IOException {
         String locationPrefix = file + ", line ";
-        try (CsvInput input = CsvInput.open(file, formatOptions.toCsvOptions(), getRequiredColumns());
+        try (CsvInput input = openInput(file);
                 CheckedInput commands = new CheckedInput()) {
-            return tryResolveRows(clients.get(0), input, commands)
+            return tryResolveRows(createResolver(clients.get(0)), input, commands)
                     ? submitInput(clients, locationPrefix, commands)
-                    : reportRows(clients, locationPrefix, report -> reportAllRowsUnknown(input, report));
+                    : reportRowsAsUnknown(clients, List.of(input));
         }
     }
 
-    final ExitStatus submitCommands(List<RuthvenClient> clients, String locationPrefix, List<CommandSource> segments)
-            throws IOException {
-        try (CheckedInput input = new CheckedInput()) {
-            input.readSegments(segments, startProgress("lines checked"));
-            return submitInput(clients, locationPrefix, input);
-        }
+    final CsvInput openInput(Path path) {
+        return CsvInput.open(path, formatOptions.toCsvOptions(), getRequiredColumns());
+    }
+
+    static FieldResolver createResolver(RuthvenClient client) {
+        return new FieldResolver(ClusterReferences.indexAccounts(client), ClusterReferences.indexInstruments(client));
+    }
+
+    final RateLimiter createRateLimiter() {
+        return new RateLimiter(rowsPerSecond);
+    }
+
+    final boolean writesResults() {
+        return resultsFile != null;
     }
 
     /**
-     * Fetches the reference data that the rows need, and turns them into {@code commands}. Returns false if the cluster
-     * is unavailable. A row can cause a further fetch, because an ID column may hold names.
+     * Fetches the reference data that the rows need, and passes their commands to {@code reader}. Returns false if the
+     * cluster is unavailable. A row can cause a further fetch, because an ID column may hold names.
      */
-    private boolean tryResolveRows(RuthvenClient client, CsvInput input, CheckedInput commands) throws IOException {
-        FieldResolver resolver =
-                new FieldResolver(ClusterReferences.indexAccounts(client), ClusterReferences.indexInstruments(client));
+    final boolean tryResolveRows(FieldResolver resolver, CsvInput input, SegmentReader reader) {
         try {
-            commands.readSegments(splitInput(input, resolver), startProgress("lines checked"));
+            reader.readSegments(splitInput(input, resolver), startProgress("lines checked"));
             return true;
         } catch (CompletionException e) {
             if (e.getCause() instanceof RequestFailedException failure
@@ -146,7 +154,7 @@ abstract class CsvLoadCommand extends BaseCommand {
             segments.add(consumer -> {
                 try (CsvInput segment = opener.get()) {
                     if (!definesReferenceData()) {
-                        segment.refuseUndeclaredValues(formatOptions.formatDraftCommand(file));
+                        segment.refuseUndeclaredValues(formatOptions.formatDraftCommand(Path.of(input.getFileName())));
                     }
                     new CsvCommandReader(segment, createCheckedParser(segment, resolver)).readCommands(consumer);
                 }
@@ -165,13 +173,19 @@ abstract class CsvLoadCommand extends BaseCommand {
                 .orElseGet(CompletableFuture::allOf);
     }
 
-    /** Reads a new segment, which has none of the checks that need reference data. */
-    private static void reportAllRowsUnknown(CsvInput input, LoadReport report) throws IOException {
-        try (CsvInput rows = input.splitRows(1, MIN_SEGMENT_BYTES).get(0).get()) {
-            while (rows.nextRow()) {
-                report.onResult(rows.getLineNumber(), 1, Result.ofUnknown(Reason.NO_QUORUM));
+    /** Reads new segments, which have none of the checks that need reference data. */
+    final ExitStatus reportRowsAsUnknown(List<RuthvenClient> clients, List<CsvInput> inputs) throws IOException {
+        AtomicReference<String> fileName = new AtomicReference<>();
+        return reportRows(clients, lineNumber -> fileName.get() + ", line " + lineNumber, report -> {
+            for (CsvInput input : inputs) {
+                fileName.set(input.getFileName());
+                try (CsvInput rows = input.splitRows(1, MIN_SEGMENT_BYTES).get(0).get()) {
+                    while (rows.nextRow()) {
+                        report.onResult(rows.getLineNumber(), 1, Result.ofUnknown(Reason.NO_QUORUM));
+                    }
+                }
             }
-        }
+        });
     }
 
     /** Adds the checks that the parser's columns call for, so that no loader can omit them. */
@@ -200,20 +214,21 @@ abstract class CsvLoadCommand extends BaseCommand {
 
     private ExitStatus submitInput(List<RuthvenClient> clients, String locationPrefix, CheckedInput input)
             throws IOException {
-        return reportRows(clients, locationPrefix, report -> {
-            CommandSubmitter submitter = new CommandSubmitter(clients, new RateLimiter(rowsPerSecond), report);
+        return reportRows(clients, lineNumber -> locationPrefix + lineNumber, report -> {
+            report.enableRebookingCheck();
+            CommandSubmitter submitter = new CommandSubmitter(clients, createRateLimiter(), report);
             input.replayCommands(wrapSubmitter(submitter, input, locationPrefix));
             submitter.waitForResults();
-            report.checkRebookings(input);
+            report.checkRebookings(input, locationPrefix);
         });
     }
 
-    private ExitStatus reportRows(List<RuthvenClient> clients, String locationPrefix, ResultProducer producer)
+    final ExitStatus reportRows(List<RuthvenClient> clients, LongFunction<String> locator, ResultProducer producer)
             throws IOException {
         try (OutputFile results = resultsFile == null ? null : new OutputFile(resultsFile)) {
             LoadReport report;
             try (OutputStream output = results == null ? null : results.openStream()) {
-                report = new LoadReport(locationPrefix, this::printMessage, startProgress("rows loaded"), output);
+                report = new LoadReport(locator, this::printMessage, startProgress("rows loaded"), output);
                 producer.produceResults(report);
             }
             if (results != null) {

@@ -21,6 +21,7 @@ import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutFile;
 import io.ruthven.protocol.cut.RowCursor;
 import io.ruthven.protocol.cut.RowKey;
+import io.ruthven.protocol.slice.SliceRange;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -30,13 +31,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
-/** {@code ruthven load positions}. A booking's ID derives from its row, so each row opens once per trade date. */
+/** {@code ruthven load positions}. The ID of a booking derives from its row or its batch's range, so a load is safe to repeat. */
 @Command(
         name = "positions",
         description = {
@@ -44,7 +50,16 @@ import picocli.CommandLine.Option;
             "Columns: account_id, instrument_id, quantity, cash; optional reason, and booking_id to replace a reversed one.",
             "A cut also defines those of its instruments and accounts that the cluster lacks."
         })
-final class LoadPositionsCommand extends CsvLoadCommand {
+final class LoadPositionsCommand extends SortedLoadCommand {
+    @Parameters(index = "1..*", paramLabel = "MORE", description = "Further CSV files, which are sorted with the first.")
+    private List<Path> moreFiles = List.of();
+
+    @Option(
+            names = "--slices",
+            paramLabel = "A-B",
+            description = "Load only the rows of these slices, so that several processes can share a load.")
+    private @Nullable SliceRange slices;
+
 
     @Option(
             names = "--trade-date",
@@ -56,17 +71,58 @@ final class LoadPositionsCommand extends CsvLoadCommand {
     @Option(names = "--reason", paramLabel = "TEXT", description = "For rows without one (default: ${DEFAULT-VALUE}).")
     private String defaultReason = "opening position";
 
+    /** {@code load inspect} sets no option, and parses no row. */
+    private OpeningRecords records = new OpeningRecords(LocalDate.EPOCH, defaultReason, bucket -> true);
+
     @Override
     ExitStatus loadFile(List<RuthvenClient> clients) throws IOException {
+        records = new OpeningRecords(tradeDate, defaultReason, selectBuckets(clients.get(0)));
         Path cutFile = Files.isDirectory(file) ? file.resolve("positions.cut") : file;
         if (!cutFile.toString().endsWith(".cut")) {
-            return super.loadFile(clients);
+            return loadFiles(
+                    clients, Stream.concat(Stream.of(file), moreFiles.stream()).toList(), records);
         }
-        try (Cut cut = Extract.existsIn(file) ? Extract.readTradeDateView(file) : CutFile.readCut(cutFile)) {
+        if (!moreFiles.isEmpty()) {
+            throw new UsageException("the cut " + file + " must be the only input, but " + moreFiles.get(0) + " follows it");
+        }
+        try (Cut cut = Extract.existsIn(file) ? Extract.readTradeDateView(file) : CutFile.readCut(cutFile);
+                SortedInput rows = new SortedInput(records)) {
             requireEarlierDates(cut);
             CutReferenceData.defineMissingEntries(clients.get(0), cut);
-            return submitCommands(clients, file + ", row ", List.of(consumer -> readRows(cut, consumer)));
+            rows.beginFile(file + ", row ");
+            rows.readSegments(List.of(consumer -> readRows(cut, consumer)), startProgress("lines checked"));
+            rows.endFile();
+            return submitRows(clients, rows);
         }
+    }
+
+    @Override
+    ExitStatus submitRows(List<RuthvenClient> clients, SortedInput rows) throws IOException {
+        RuthvenClient client = clients.get(0);
+        boolean usesBatches = usesBatches(rows);
+        CompletableFuture<Boolean> mayFollowBatches = checkEarlierBookings(client);
+        return reportRows(clients, rows::formatLocation, report -> {
+            BatchSubmitter batches = new BatchSubmitter(client, createRateLimiter(), report, rows.getLines());
+            rows.readRuns(
+                    run -> OpeningBatcher.createBatches(run, records, usesBatches, rows.getLines()),
+                    created -> created.forEach(batches::submitBatch));
+            batches.awaitAllResults();
+            BatchedRowFinder finder = new BatchedRowFinder(client, records, report, mayFollowBatches);
+            rows.getLines()
+                    .submitLines(
+                            new CommandSubmitter(clients, createRateLimiter(), report, finder), finder::recordCommand);
+        });
+    }
+
+    @Override
+    boolean allowsEqualRows() {
+        // Two equal lots would otherwise be booked once, the second as a duplicate.
+        return false;
+    }
+
+    @Override
+    String describeRepeat(String firstLocation) {
+        return firstLocation + " opens the same account and instrument; sum the two rows";
     }
 
     @Override
@@ -84,25 +140,42 @@ final class LoadPositionsCommand extends CsvLoadCommand {
         CsvField bookingId = input.getField(CsvColumn.ofText("booking_id"));
         // An export of a cut has these too.
         List.of("mark", "profit", "desk").forEach(name -> input.getField(CsvColumn.ofText(name)));
-        Map<Long, Long> lineNumbersByRowKey = new HashMap<>();
-        return () -> {
+        return RowParser.ofIndependentRows(MAX_SEGMENT_COUNT, () -> {
             int accountId = resolver.getAccountId(account);
             int instrumentId = resolver.getInstrumentId(instrument);
-            // Two equal lots would otherwise be booked once, the second as a duplicate.
-            Long firstLineNumber =
-                    lineNumbersByRowKey.putIfAbsent(RowKey.pack(accountId, instrumentId), input.getLineNumber());
-            if (firstLineNumber != null) {
-                throw instrument.createError(
-                        "line " + firstLineNumber + " opens the same account and instrument; sum the two rows");
-            }
-            return createOpening(
-                    bookingId.isEmpty() ? formatId(accountId, instrumentId) : bookingId.getIdText(),
+            checkRepeat(input, instrument);
+            return new OpeningPosition(
+                    records.selectId(bookingId.isEmpty() ? "" : bookingId.getIdText()),
                     accountId,
                     instrumentId,
                     quantity.getDecimal(),
                     cash.getDecimal(),
                     reason.isEmpty() ? defaultReason : reason.getText());
-        };
+        });
+    }
+
+    private IntPredicate selectBuckets(RuthvenClient client) {
+        SliceRange range = slices;
+        if (range == null) {
+            return bucket -> true;
+        }
+        int sliceCount = client.getSliceMap().join().value().getSliceCount();
+        if (range.last() >= sliceCount) {
+            throw new UsageException("--slices " + range + " exceeds the cluster's slices 0-" + (sliceCount - 1));
+        }
+        if (writesResults()) {
+            throw new UsageException("--results lists every row, so it cannot be combined with --slices");
+        }
+        return bucket -> range.containsSlice(bucket % sliceCount);
+    }
+
+    /** Completes with false if the trade date certainly has no back-office booking yet. */
+    private CompletableFuture<Boolean> checkEarlierBookings(RuthvenClient client) {
+        return client.listSources()
+                .thenApply(sources -> sources.value().stream()
+                        .anyMatch(source ->
+                                source.source() == FillId.BACK_OFFICE_SOURCE && source.tradeDate().equals(tradeDate)))
+                .exceptionally(failure -> true);
     }
 
     /** An opening position stands for the dates before its own, so a later fill in it would be booked twice. */
@@ -123,8 +196,8 @@ final class LoadPositionsCommand extends CsvLoadCommand {
         for (long rowNumber = 1; rows.advance(); rowNumber++) {
             Instrument instrument = Objects.requireNonNull(
                     instruments.get(rows.getInstrumentId()), "the cut has a row of an undefined instrument");
-            OpeningPosition opening = createOpening(
-                    formatId(rows.getAccountId(), instrument.id()),
+            OpeningPosition opening = new OpeningPosition(
+                    records.selectId(""),
                     rows.getAccountId(),
                     instrument.id(),
                     BigDecimal.valueOf(rows.getQuantity(), instrument.quantityScale()),
@@ -132,15 +205,5 @@ final class LoadPositionsCommand extends CsvLoadCommand {
                     defaultReason);
             consumer.accept(new InputCommand.Valid(rowNumber, 1, opening));
         }
-    }
-
-    private OpeningPosition createOpening(
-            String idText, int accountId, int instrumentId, BigDecimal quantity, BigDecimal cash, String reason) {
-        FillId id = FillId.ofBackOffice(tradeDate, idText);
-        return new OpeningPosition(id, accountId, instrumentId, quantity, cash, reason);
-    }
-
-    private static String formatId(int accountId, int instrumentId) {
-        return "opening:" + accountId + ":" + instrumentId;
     }
 }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the results of a load, describes its first failures and writes the results file. */
@@ -27,7 +28,7 @@ final class LoadReport implements ResultWindow.Listener {
 
     private record UnknownName(long lineNumber, Reason reason, String description) {}
 
-    private final String locationPrefix;
+    private final LongFunction<String> locator;
     private final Consumer<String> messagePrinter;
     private final Progress progress;
     private final @Nullable OutputStream resultsOutput;
@@ -37,6 +38,8 @@ final class LoadReport implements ResultWindow.Listener {
     private final Queue<UnknownName> unknownNames = new ArrayDeque<>();
     private long rowNumber;
     private final RebookingCheck rebookingCheck = new RebookingCheck();
+    private boolean checksRebookings;
+    private long deferredFailureCount;
     private long pendingCount;
     private long cancelledCount;
     private long losingCorrectionCount;
@@ -45,13 +48,13 @@ final class LoadReport implements ResultWindow.Listener {
     private long reversedCount;
     private long retiredCount;
 
-    /** {@code locationPrefix} precedes the line number in a message, such as "fills.csv, line ". */
+    /** {@code locator} describes a line number for a message, such as "fills.csv, line 7". */
     LoadReport(
-            String locationPrefix,
+            LongFunction<String> locator,
             Consumer<String> messagePrinter,
             Progress progress,
             @Nullable OutputStream resultsOutput) {
-        this.locationPrefix = locationPrefix;
+        this.locator = locator;
         this.messagePrinter = messagePrinter;
         this.progress = progress;
         this.resultsOutput = resultsOutput;
@@ -65,7 +68,9 @@ final class LoadReport implements ResultWindow.Listener {
         Result result = convertPlaceholderResult(lineNumber, commandResult);
         rowCountsByStatus[result.status().getCode()] += rowCount;
 
-        rebookingCheck.recordResult(lineNumber, result);
+        if (checksRebookings) {
+            rebookingCheck.recordResult(lineNumber, result);
+        }
         if (result.reason() == Reason.PENDING) {
             pendingCount += rowCount;
         } else if (result.reason() == Reason.CANCELLED) {
@@ -74,7 +79,7 @@ final class LoadReport implements ResultWindow.Listener {
             closedDateCount += rowCount;
         } else if (result.hasLosingCorrection() && ++losingCorrectionCount <= MAX_DESCRIBED_FAILURES) {
             printFailure(
-                    locationPrefix + lineNumber + ": another correction of the fill outranks "
+                    locator.apply(lineNumber) + ": another correction of the fill outranks "
                             + (rowCount == 1 ? "this one" : "one of the " + rowCount + " rows of this group"),
                     result);
         }
@@ -82,17 +87,17 @@ final class LoadReport implements ResultWindow.Listener {
             reversedCount += rowCount;
             if (claimDescription(lineNumber)) {
                 printFailure(
-                        locationPrefix + lineNumber
+                        locator.apply(lineNumber)
                                 + ": this booking_id was booked and then reversed, so the row has no effect; remove the row or give it a new booking_id",
                         result);
             }
         }
         if (result.reason() == Reason.INSTRUMENT_RETIRED) {
             retiredCount += rowCount;
-            messagePrinter.accept(locationPrefix + lineNumber + ": skipping the definition of a retired instrument");
+            messagePrinter.accept(locator.apply(lineNumber) + ": skipping the definition of a retired instrument");
         } else if (!result.isSuccess() && claimDescription(lineNumber)) {
-            explainer.addResult(locationPrefix + lineNumber, result);
-            printFailure(locationPrefix + lineNumber + ": " + result.reason().getDescription(), result);
+            explainer.addResult(locator.apply(lineNumber), result);
+            printFailure(locator.apply(lineNumber) + ": " + result.reason().getDescription(), result);
         }
         for (int i = 0; i < rowCount; i++) {
             if (++rowNumber % PROGRESS_INTERVAL_ROWS == 0) {
@@ -108,6 +113,27 @@ final class LoadReport implements ResultWindow.Listener {
         }
     }
 
+    /** Counts rows that share {@code result}, unless each needs {@link #onResult} for a message or a line of results. */
+    boolean tryCountRows(int rowCount, Result result) {
+        if (!result.isSuccess() && deferredFailureCount < MAX_DESCRIBED_FAILURES) {
+            deferredFailureCount += rowCount;
+            return false;
+        }
+        if (resultsOutput != null || (result.isSuccess() && result.reason() != Reason.NONE)) {
+            return false;
+        }
+        rowCountsByStatus[result.status().getCode()] += rowCount;
+        closedDateCount += result.reason() == Reason.DATE_CLOSED ? rowCount : 0;
+        rowNumber += rowCount;
+        progress.reportCount(rowNumber);
+        return true;
+    }
+
+    /** Must precede the first result of a load that calls {@link #checkRebookings}. */
+    void enableRebookingCheck() {
+        checksRebookings = true;
+    }
+
     /** Describes a local rejection, which unlike its result names the field and the value. */
     void describeRejection(long lineNumber, Reason reason, String description) {
         if (claimDescription(lineNumber)) {
@@ -121,7 +147,7 @@ final class LoadReport implements ResultWindow.Listener {
     }
 
     /** Counts as failed the fills that {@code input} repeats after their cancel. Call it after the last result. */
-    void checkRebookings(CheckedInput input) throws IOException {
+    void checkRebookings(CheckedInput input, String locationPrefix) throws IOException {
         List<String> errors = rebookingCheck.findErrors(input);
         errors.stream().limit(MAX_DESCRIBED_FAILURES).forEach(error -> messagePrinter.accept(locationPrefix + error));
         rebookedCount = errors.size();

@@ -11,6 +11,21 @@ import java.util.Optional;
 interface RowParser {
     Command parseRow();
 
+    /** Returns a parser of which {@code maxSegmentCount} instances may share an input. */
+    static RowParser ofIndependentRows(int maxSegmentCount, RowParser parser) {
+        return new RowParser() {
+            @Override
+            public Command parseRow() {
+                return parser.parseRow();
+            }
+
+            @Override
+            public int getMaxSegmentCount() {
+                return maxSegmentCount;
+            }
+        };
+    }
+
     /** Returns the command that stands for the current row if it has an unknown name, so that the log decides it. */
     default Optional<Command> createPlaceholder() {
         return Optional.empty();
