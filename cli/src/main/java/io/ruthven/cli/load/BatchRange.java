@@ -36,8 +36,8 @@ record BatchRange(int bucket, long firstKey, int bitCount, int attempt) {
     FillId createId(LocalDate tradeDate) {
         return FillId.ofBackOffice(
                 tradeDate,
-                "openings:" + bucket + ":" + RowKey.getAccountId(firstKey) + ":" + RowKey.getInstrumentId(firstKey) + "/"
-                        + bitCount + (attempt == 0 ? "" : ":" + attempt));
+                "openings:" + bucket + ":" + RowKey.getAccountId(firstKey) + ":" + RowKey.getInstrumentId(firstKey)
+                        + "/" + bitCount + (attempt == 0 ? "" : ":" + attempt));
     }
 
     private static int countSeparatingBits(long key, long otherKey) {

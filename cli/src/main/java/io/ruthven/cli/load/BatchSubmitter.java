@@ -68,7 +68,8 @@ final class BatchSubmitter {
             rateLimiter.acquirePermits(batch.lineNumbers().length);
         }
         pending.add(new PendingBatch(
-                batch, timedOut == null ? client.submit(batch.command()) : CompletableFuture.completedFuture(timedOut)));
+                batch,
+                timedOut == null ? client.submit(batch.command()) : CompletableFuture.completedFuture(timedOut)));
     }
 
     private void awaitResults(int remainingCount) {

@@ -46,7 +46,11 @@ final class BatchedRowFinder implements ResultWindow.Listener {
     /** The first lookup that failed. Later rows get it too, so a load waits for one timeout. */
     private @Nullable Result lookupFailure;
 
-    BatchedRowFinder(RuthvenClient client, OpeningRecords records, ResultWindow.Listener listener, CompletableFuture<Boolean> mayFollowBatches) {
+    BatchedRowFinder(
+            RuthvenClient client,
+            OpeningRecords records,
+            ResultWindow.Listener listener,
+            CompletableFuture<Boolean> mayFollowBatches) {
         this.mayFollowBatches = mayFollowBatches;
         this.client = client;
         this.records = records;
@@ -125,7 +129,8 @@ final class BatchedRowFinder implements ResultWindow.Listener {
     }
 
     private CompletableFuture<List<HistoryEntry>> readRange(BatchRange range) {
-        return client.query(new Query.Fill(range.createId(records.getTradeDate()).toBytes()))
+        return client.query(
+                        new Query.Fill(range.createId(records.getTradeDate()).toBytes()))
                 .thenCompose(answer -> {
                     List<HistoryEntry> entries =
                             new ArrayList<>(HistoryPage.decode(answer.value()).entries());

@@ -1,12 +1,9 @@
 package io.ruthven.cli.load;
 
-import io.ruthven.cli.framework.Progress;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** The commands of a whole input, in one spool per segment. */

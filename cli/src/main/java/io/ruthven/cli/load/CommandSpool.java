@@ -1,7 +1,5 @@
 package io.ruthven.cli.load;
 
-import io.ruthven.cli.framework.CommandFailedException;
-import io.ruthven.cli.framework.ErrorReporter;
 import io.ruthven.cli.load.sort.TemporaryFile;
 import io.ruthven.csv.booking.RowRejectedException;
 import io.ruthven.protocol.ByteReader;
@@ -10,9 +8,6 @@ import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Reason;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 

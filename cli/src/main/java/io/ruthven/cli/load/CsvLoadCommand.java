@@ -179,7 +179,8 @@ abstract class CsvLoadCommand extends BaseCommand {
         return reportRows(clients, lineNumber -> fileName.get() + ", line " + lineNumber, report -> {
             for (CsvInput input : inputs) {
                 fileName.set(input.getFileName());
-                try (CsvInput rows = input.splitRows(1, MIN_SEGMENT_BYTES).get(0).get()) {
+                try (CsvInput rows =
+                        input.splitRows(1, MIN_SEGMENT_BYTES).get(0).get()) {
                     while (rows.nextRow()) {
                         report.onResult(rows.getLineNumber(), 1, Result.ofUnknown(Reason.NO_QUORUM));
                     }

@@ -20,14 +20,12 @@ import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutFile;
 import io.ruthven.protocol.cut.RowCursor;
-import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.slice.SliceRange;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -51,7 +49,10 @@ import picocli.CommandLine.Parameters;
             "A cut also defines those of its instruments and accounts that the cluster lacks."
         })
 final class LoadPositionsCommand extends SortedLoadCommand {
-    @Parameters(index = "1..*", paramLabel = "MORE", description = "Further CSV files, which are sorted with the first.")
+    @Parameters(
+            index = "1..*",
+            paramLabel = "MORE",
+            description = "Further CSV files, which are sorted with the first.")
     private List<Path> moreFiles = List.of();
 
     @Option(
@@ -59,7 +60,6 @@ final class LoadPositionsCommand extends SortedLoadCommand {
             paramLabel = "A-B",
             description = "Load only the rows of these slices, so that several processes can share a load.")
     private @Nullable SliceRange slices;
-
 
     @Option(
             names = "--trade-date",
@@ -83,7 +83,8 @@ final class LoadPositionsCommand extends SortedLoadCommand {
                     clients, Stream.concat(Stream.of(file), moreFiles.stream()).toList(), records);
         }
         if (!moreFiles.isEmpty()) {
-            throw new UsageException("the cut " + file + " must be the only input, but " + moreFiles.get(0) + " follows it");
+            throw new UsageException(
+                    "the cut " + file + " must be the only input, but " + moreFiles.get(0) + " follows it");
         }
         try (Cut cut = Extract.existsIn(file) ? Extract.readTradeDateView(file) : CutFile.readCut(cutFile);
                 SortedInput rows = new SortedInput(records)) {
@@ -173,8 +174,8 @@ final class LoadPositionsCommand extends SortedLoadCommand {
     private CompletableFuture<Boolean> checkEarlierBookings(RuthvenClient client) {
         return client.listSources()
                 .thenApply(sources -> sources.value().stream()
-                        .anyMatch(source ->
-                                source.source() == FillId.BACK_OFFICE_SOURCE && source.tradeDate().equals(tradeDate)))
+                        .anyMatch(source -> source.source() == FillId.BACK_OFFICE_SOURCE
+                                && source.tradeDate().equals(tradeDate)))
                 .exceptionally(failure -> true);
     }
 

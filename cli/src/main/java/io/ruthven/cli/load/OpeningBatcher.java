@@ -20,7 +20,8 @@ final class OpeningBatcher {
             List<OpeningPosition> singles = new ArrayList<>();
             for (OpeningRows.Cursor row = command.rows().openCursor(); row.advance(); ) {
                 long key = RowKey.pack(row.getAccountId(), row.getInstrumentId());
-                singles.add(records.createSingle(new Row(0, key, row.getQuantity(), row.getCash(), command.reason(), "")));
+                singles.add(
+                        records.createSingle(new Row(0, key, row.getQuantity(), row.getCash(), command.reason(), "")));
             }
             return singles;
         }
@@ -68,11 +69,15 @@ final class OpeningBatcher {
     /** Takes at least one of the first {@code maxRowCount} waiting rows. */
     private void takeBatch(int maxRowCount) {
         Row first = waitingRows.get(0);
-        long excludedKey = maxRowCount < waitingRows.size() ? waitingRows.get(maxRowCount).key() : 0;
+        long excludedKey =
+                maxRowCount < waitingRows.size() ? waitingRows.get(maxRowCount).key() : 0;
         BatchRange range = BatchRange.separateKey(first.key(), previousKey, excludedKey);
         int maxByteCount = OpeningBatch.getMaxRowBytes(first.reason());
         int rowCount = 0;
-        for (; rowCount < maxRowCount && range.containsKey(waitingRows.get(rowCount).key()); rowCount++) {
+        for (;
+                rowCount < maxRowCount
+                        && range.containsKey(waitingRows.get(rowCount).key());
+                rowCount++) {
             Row row = waitingRows.get(rowCount);
             int accountId = RowKey.getAccountId(row.key());
             int instrumentId = RowKey.getInstrumentId(row.key());
@@ -84,8 +89,10 @@ final class OpeningBatcher {
             builder.addRow(accountId, instrumentId, row.quantity(), row.cash());
         }
         List<Row> rows = waitingRows.subList(0, rowCount);
-        OpeningBatch batch = new OpeningBatch(range.createId(records.getTradeDate()), builder.takeRows(), first.reason());
-        batches.add(new RangeBatch(records, range, batch, rows.stream().mapToLong(Row::lineNumber).toArray()));
+        OpeningBatch batch =
+                new OpeningBatch(range.createId(records.getTradeDate()), builder.takeRows(), first.reason());
+        batches.add(new RangeBatch(
+                records, range, batch, rows.stream().mapToLong(Row::lineNumber).toArray()));
         previousKey = rows.get(rowCount - 1).key();
         rows.clear();
     }

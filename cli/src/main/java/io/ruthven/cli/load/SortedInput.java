@@ -121,7 +121,9 @@ final class SortedInput implements SegmentReader, Closeable {
     /** Returns the first row that has the key of an earlier one, and other contents if {@code allowsEqualRows}. */
     Optional<Repeat> findFirstRepeat(boolean allowsEqualRows) {
         List<Repeat> repeats = new ArrayList<>();
-        readRuns(run -> Optional.ofNullable(findFirstRepeat(run, allowsEqualRows)), found -> found.ifPresent(repeats::add));
+        readRuns(
+                run -> Optional.ofNullable(findFirstRepeat(run, allowsEqualRows)),
+                found -> found.ifPresent(repeats::add));
         return repeats.stream().min(Comparator.comparingLong(Repeat::lineNumber));
     }
 

@@ -1,10 +1,10 @@
 package io.ruthven.cli.load;
 
+import io.ruthven.cli.framework.CommandFailedException;
+import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
-import io.ruthven.cli.framework.CommandFailedException;
-import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.csv.booking.FieldResolver;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -85,6 +85,7 @@ abstract class SortedLoadCommand extends CsvLoadCommand {
                 ? "line " + (repeat.firstLineNumber() - lineOffset)
                 : rows.formatLocation(repeat.firstLineNumber());
         tryResolveRows(resolver, input, () -> command -> {});
-        throw new CommandFailedException(rows.formatLocation(repeat.lineNumber()) + ": " + describeRepeat(firstLocation));
+        throw new CommandFailedException(
+                rows.formatLocation(repeat.lineNumber()) + ": " + describeRepeat(firstLocation));
     }
 }

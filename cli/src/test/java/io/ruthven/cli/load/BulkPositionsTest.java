@@ -62,7 +62,8 @@ class BulkPositionsTest {
         Path second = writeRows(List.of(rows.get(1000), rows.get(7), rows.get(1000)));
 
         assertThat(loadPositions(cluster, 1, first, second).assertExitStatus(2).err())
-                .contains(second + ", line 3", "instrument_id", first + ", line 9 opens the same account and instrument");
+                .contains(
+                        second + ", line 3", "instrument_id", first + ", line 9 opens the same account and instrument");
         assertThat(loadPositions(cluster, 1, second).assertExitStatus(2).err())
                 .contains(second + ", line 4", ": line 2 opens the same account and instrument; sum the two rows");
         assertThat(readBalances(1, offset)).isEmpty();
@@ -174,7 +175,14 @@ class BulkPositionsTest {
 
     private static CommandResult loadPositions(ClusterFixture target, int minBatchedRowCount, Object... arguments) {
         return target.runCommand(Stream.concat(
-                        Stream.of("load", "positions", "--json", "--trade-date", DATE, "--min-batched-rows", minBatchedRowCount),
+                        Stream.of(
+                                "load",
+                                "positions",
+                                "--json",
+                                "--trade-date",
+                                DATE,
+                                "--min-batched-rows",
+                                minBatchedRowCount),
                         Stream.of(arguments))
                 .toArray());
     }
@@ -191,7 +199,8 @@ class BulkPositionsTest {
         return cluster.runJson("positions", "--account", accountId)
                 .get("rows")
                 .valueStream()
-                .filter(row -> (row.get("instrument_id").asInt() - 1) / INSTRUMENTS_PER_TEST == offset / INSTRUMENTS_PER_TEST)
+                .filter(row ->
+                        (row.get("instrument_id").asInt() - 1) / INSTRUMENTS_PER_TEST == offset / INSTRUMENTS_PER_TEST)
                 .map(row -> row.get("quantity") + " " + row.get("cash"))
                 .toList();
     }

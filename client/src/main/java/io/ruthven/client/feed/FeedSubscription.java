@@ -204,8 +204,9 @@ public final class FeedSubscription implements AutoCloseable {
         observedReceiveMark = opened.getReceiveMark();
         remainingTickCount = MAX_SILENT_TICKS_AT_START;
         Consumer<Response> handler = response -> onResponse(opened, response);
-        Runnable sender =
-                () -> opened.send(new SubscribeToFeed(getWatermark(), request.sliceCount(), request.slices(), request.isLiveBook()), handler);
+        Runnable sender = () -> opened.send(
+                new SubscribeToFeed(getWatermark(), request.sliceCount(), request.slices(), request.isLiveBook()),
+                handler);
         if (getWatermark().position() > 0 && getWatermark().term() == 0) {
             // A cut does not name its term, so the client's watermark identifies the history instead.
             client.getBulkConnector().getHistory().verifyConnection(opened, sender, handler);

@@ -67,7 +67,10 @@ public record Frame(long requestId, Message message) {
                 26,
                 Request.SubscribeToFeed.class,
                 in -> new Request.SubscribeToFeed(
-                        Watermark.decode(in), readCount(in), in.readList(ByteReader::readUnsignedByte), in.readBoolean())),
+                        Watermark.decode(in),
+                        readCount(in),
+                        in.readList(ByteReader::readUnsignedByte),
+                        in.readBoolean())),
         new Type(43, Request.GetCutSummary.class, Request.GetCutSummary::decode),
         new Type(
                 44,

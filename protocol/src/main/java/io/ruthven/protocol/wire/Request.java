@@ -218,7 +218,8 @@ public sealed interface Request extends Message {
      *
      * @param isLiveBook whether to get pages only every 20 ms and at once at a cut, and no other event
      */
-    record SubscribeToFeed(Watermark after, int sliceCount, List<Integer> slices, boolean isLiveBook) implements Request {
+    record SubscribeToFeed(Watermark after, int sliceCount, List<Integer> slices, boolean isLiveBook)
+            implements Request {
         public SubscribeToFeed(Watermark after, int sliceCount, List<Integer> slices) {
             this(after, sliceCount, slices, false);
         }

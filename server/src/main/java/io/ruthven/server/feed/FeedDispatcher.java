@@ -99,7 +99,8 @@ final class FeedDispatcher {
 
     private void evictChunks() {
         cache.evictChunks(subscribers.stream()
-                .map(subscriber -> new Window(subscriber.getOffset(), subscriber.getDensity().getSharingDistance()))
+                .map(subscriber -> new Window(
+                        subscriber.getOffset(), subscriber.getDensity().getSharingDistance()))
                 .sorted(Comparator.comparing(Window::start))
                 .toList());
     }
@@ -111,7 +112,9 @@ final class FeedDispatcher {
         }
         // A live book's page spans the chunks of several extractions, the last of which may be missing.
         FeedOffset offset = subscriber.isLiveBook() ? cache.skipChunks(subscriber.getOffset()) : subscriber.getOffset();
-        if (offset.position() <= current.position() && !isLate(subscriber, current) && cache.findChunk(offset) == null) {
+        if (offset.position() <= current.position()
+                && !isLate(subscriber, current)
+                && cache.findChunk(offset) == null) {
             acceptOutcome(
                     scans.runScanNow(new Scan(current.history(), offset, cache.limitScan(offset, current.position()))));
         }
@@ -150,8 +153,8 @@ final class FeedDispatcher {
         long scanLength = requester.getDensity().getScanPositionCount();
         long groupCount = subscribers.stream()
                 .filter(subscriber -> isLate(subscriber, current))
-                .mapToLong(subscriber ->
-                        subscriber.getOffset().position() / requester.getDensity().getSharingDistance())
+                .mapToLong(subscriber -> subscriber.getOffset().position()
+                        / requester.getDensity().getSharingDistance())
                 .distinct()
                 .count();
         long readAheadCount = limits.scanThreadCount() / Math.max(1, groupCount);

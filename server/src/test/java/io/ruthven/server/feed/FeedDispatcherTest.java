@@ -250,12 +250,17 @@ class FeedDispatcherTest {
     private TestSubscriber subscribe(SubscribeToFeed request) {
         TestSubscriber subscriber = new TestSubscriber(request);
         subscribers.add(subscriber);
-        dispatcher.addSubscriber(new Subscriber(subscriber.request, LIMITS, Runnable::run, subscriber), captureSource());
+        dispatcher.addSubscriber(
+                new Subscriber(subscriber.request, LIMITS, Runnable::run, subscriber), captureSource());
         return subscriber;
     }
 
     private FeedSource captureSource() {
-        return new FeedSource(history, state.getPosition(), state.getLog()::getTermAt, cutPositions.stream().reduce(0L, Math::max));
+        return new FeedSource(
+                history,
+                state.getPosition(),
+                state.getLog()::getTermAt,
+                cutPositions.stream().reduce(0L, Math::max));
     }
 
     private void runUntilIdle() {

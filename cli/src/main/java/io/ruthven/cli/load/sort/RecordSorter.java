@@ -113,7 +113,8 @@ public final class RecordSorter implements Closeable {
                 .distinct()
                 .toArray();
         // Odd ranges hold the keys that equal a pivot, so every other range is smaller than its parent.
-        List<Range> parts = createRanges(IntStream.range(0, 2 * pivots.length + 1).map(index -> range.partition));
+        List<Range> parts =
+                createRanges(IntStream.range(0, 2 * pivots.length + 1).map(index -> range.partition));
         Writer writer = new Writer(parts);
         for (Block block : range.blocks) {
             ByteReader records = new ByteReader(readBlocks(List.of(block)));

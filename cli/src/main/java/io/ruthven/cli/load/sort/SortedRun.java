@@ -44,8 +44,8 @@ public final class SortedRun {
 
     /** The reader is valid until the next call. */
     public ByteReader openValue(int index) {
-        int length = value.wrap(bytes, offsets[index], bytes.length - offsets[index])
-                .readVarInt(bytes.length);
+        int length =
+                value.wrap(bytes, offsets[index], bytes.length - offsets[index]).readVarInt(bytes.length);
         return value.wrap(bytes, value.getOffset(), length);
     }
 

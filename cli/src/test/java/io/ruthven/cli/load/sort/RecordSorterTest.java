@@ -29,12 +29,16 @@ class RecordSorterTest {
 
         try (RecordSorter sorter = new RecordSorter(3, MAX_RUN_BYTES)) {
             RecordSorter.Writer writer = sorter.openWriter();
-            entries.forEach(entry -> writer.addRecord(entry.partition, entry.key, new ByteWriter().writeLong(entry.value)));
+            entries.forEach(
+                    entry -> writer.addRecord(entry.partition, entry.key, new ByteWriter().writeLong(entry.value)));
             writer.flush();
             sorter.readRuns(3, Function.identity(), run -> {
                 assertThat(run.getRecordCount()).isLessThan(MAX_RUN_BYTES / 32);
                 for (int index = 0; index < run.getRecordCount(); index++) {
-                    sorted.add(new Entry(run.getPartition(), run.getKey(index), run.openValue(index).readLong()));
+                    sorted.add(new Entry(
+                            run.getPartition(),
+                            run.getKey(index),
+                            run.openValue(index).readLong()));
                 }
             });
         }
