@@ -99,8 +99,8 @@ final class BatchedRowFinder implements ResultWindow.Listener {
 
     private static boolean hasSameContents(HistoryEntry entry, OpeningPosition opening) {
         OpeningPosition booked = (OpeningPosition) entry.command();
-        return booked.quantity().equals(opening.quantity())
-                && booked.cash().equals(opening.cash())
+        return booked.quantity().compareTo(opening.quantity()) == 0
+                && booked.cash().compareTo(opening.cash()) == 0
                 && booked.reason().equals(opening.reason());
     }
 
