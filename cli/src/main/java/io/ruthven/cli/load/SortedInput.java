@@ -29,7 +29,7 @@ final class SortedInput implements SegmentReader, Closeable {
 
     /** Each thread has a run and its batches. At full size a run holds a bucket of 500 million positions. */
     private static final long MAX_RUN_BYTES =
-            Math.min(128 << 20, Runtime.getRuntime().maxMemory() / (4 * (THREAD_COUNT + 1)));
+            Math.min(128 << 20, Runtime.getRuntime().maxMemory() / (4L * (THREAD_COUNT + 1)));
 
     /** Turns the command of a row into a record. Thread-safe. */
     interface Encoder {
