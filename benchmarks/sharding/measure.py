@@ -18,7 +18,7 @@ from summarize import Cut, summarize_files
 SAMPLE_INTERVAL_S = 0.02
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 MACHINE_FIELDS = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
-FIGURES = ("verified", "cut_rows", "fills_per_second", "ack_ms", "cut_ack_ms", "cut_ms", "elections")
+FIGURES = ("verified", "cut_rows", "fills_per_second", "ack_ms", "cut_ack_ms", "cut_ms", "snapshot_ms", "elections")
 Sample = tuple[float, Counter[str]]
 
 
@@ -78,7 +78,7 @@ def main() -> None:
             sys.exit(f"bench exited with {bench.returncode}: {result_file.read_text()}")
         result = json.loads(result_file.read_text())
         print_cores(samples, summarize_files([result_file, *logs]))
-        print(json.dumps({key: result[key] for key in FIGURES}, separators=(",", ":")))
+        print(json.dumps({key: result[key] for key in FIGURES if key in result}, separators=(",", ":")))
 
 
 if __name__ == "__main__":

@@ -58,6 +58,8 @@ def read_cuts(result_files: list[Path]) -> dict[int, Cut]:
             for share in cut_shares:
                 delay_ms = 1e3 * (parse_time_s(share["requested_at"]) - start_s)
                 cut.phases_ms["verified"] += [delay_ms + float(worker_ms) for worker_ms in share["worker_ms"]]
+                for snapshot_ms in share["worker_snapshot_ms"]:
+                    cut.phases_ms["snapshot"].append(delay_ms + float(snapshot_ms))
     return cuts
 
 
@@ -83,6 +85,8 @@ def print_phases(cuts: list[Cut]) -> None:
         ]
         print(f"{phase}: {' | '.join(columns)}")
     print("cut_ms:", *(f"{cut.get_duration_ms():.0f}" for cut in cuts))
+    if "snapshot" in slowest.phases_ms:
+        print("snapshot_ms:", *(f"{max(cut.phases_ms['snapshot']):.0f}" for cut in cuts))
 
 
 def compute_usage(samples_file: Path, cuts: list[Cut]) -> dict[str, float]:

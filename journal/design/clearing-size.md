@@ -6,3 +6,4 @@
    holds three copies of them. The download needs the links of 24 shard servers and 25 workers' machines to come near 1 s, so that is the smallest cluster.
 2. First, as a rehearsal: do the scripts work, and does a leader take that traffic beside a feed? Three voters, three shard servers and three
    generators at `--scale 0.1` give each server about its full-size share.
+3. That leader was saturated. Which of its threads, by what, and what do the changes gain? The same nine machines, with a profiler.

@@ -50,7 +50,9 @@ public final class BenchCommand extends BenchmarkCommand {
     private boolean keepsFiles;
 
     /** Saves the download of each cut, but costs the stream's bandwidth and CPU. See journal/design/live-book.md. */
-    @Option(names = "--live-book", description = "Follow the change stream and render each cut from a live book.")
+    @Option(
+            names = "--live-book",
+            description = "Keep a live book in each worker; take its snapshot and render each cut from it.")
     private boolean usesLiveBook;
 
     @Option(
@@ -181,7 +183,7 @@ public final class BenchCommand extends BenchmarkCommand {
                         target, settings, new AmendmentMix(getAmendmentPercent(), originalAge), this::printMessage)) {
             loadData(job, target);
             if (usesLiveBook) {
-                target.startLiveBook();
+                target.startLiveBooks();
             }
             BenchmarkResults figures = runScenario(job, target, configFile).put("machine", machine);
             reportOptions.writeReports("ruthven bench: " + scenario, job.getChartData(), figures);
@@ -204,9 +206,12 @@ public final class BenchCommand extends BenchmarkCommand {
             throw new UsageException(
                     "the partitions of a sharded cluster share their cuts; give each the same --cut-interval above 0");
         }
-        if (isSharded && (usesLiveBook || !jobOptions.getScenario().supportsShards())) {
-            throw new UsageException((usesLiveBook ? "--live-book" : "--scenario " + jobOptions.getScenario())
-                    + " is not supported on a sharded cluster");
+        if (isSharded && !jobOptions.getScenario().supportsShards()) {
+            throw new UsageException(
+                    "--scenario " + jobOptions.getScenario() + " is not supported on a sharded cluster");
+        }
+        if (!isSharded && usesLiveBook && partitionCount > 1) {
+            throw new UsageException("--live-book with --partitions requires a sharded cluster");
         }
         return new Consumers(settings.partition(), ownWorkerCount, settings.cutInterval());
     }

@@ -76,10 +76,11 @@ class BenchCommandTest {
     }
 
     @Test
-    void verifiesTheClearingProfileOnShardServers() {
+    void verifiesTheClearingProfileWithLiveBooks() {
         CommandResult result = CommandResult.runCommand(createArguments(
                 "--profile",
                 "clearing",
+                "--live-book",
                 "--scale",
                 "0.001",
                 "--shards",
@@ -94,6 +95,7 @@ class BenchCommandTest {
         assertThat(json.get("verified").asBoolean()).isTrue();
         assertThat(json.get("cut_rows").asInt()).isGreaterThanOrEqualTo(5000);
         assertThat(json.get("cuts").get(0).get("worker_ms").size()).isEqualTo(4);
+        assertThat(json.get("snapshot_ms").get("count").asInt()).isPositive();
         assertThat(json.get("burst_fills_per_second").asLong()).isPositive();
     }
 

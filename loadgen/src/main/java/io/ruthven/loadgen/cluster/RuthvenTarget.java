@@ -1,7 +1,6 @@
 package io.ruthven.loadgen.cluster;
 
 import io.ruthven.client.RuthvenClient;
-import io.ruthven.client.changes.LiveBook;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.config.ShardAddress;
 import io.ruthven.client.cut.CutClient;
@@ -38,8 +37,7 @@ public final class RuthvenTarget implements Target, AutoCloseable {
     private final @Nullable LocalReplicas localReplicas;
     private final int partitionCount;
     private final BookLoader loader;
-    private final @Nullable SlicedCuts slicedCuts;
-    private @Nullable LiveBook liveBook;
+    private @Nullable SlicedCuts slicedCuts;
 
     /**
      * Takes ownership of {@code client}.
@@ -99,19 +97,17 @@ public final class RuthvenTarget implements Target, AutoCloseable {
 
     @Override
     public Supplier<DeliveredCut> awaitCutRequest() {
-        if (slicedCuts == null) {
+        SlicedCuts cuts = slicedCuts;
+        if (cuts == null) {
             return this::takeWholeCut;
         }
-        String requestId = slicedCuts.awaitRequestId();
-        return () -> slicedCuts.takeCut(requestId, MARKS_VERSION);
+        String requestId = cuts.awaitRequestId();
+        return () -> cuts.takeCut(requestId, MARKS_VERSION);
     }
 
     private DeliveredCut takeWholeCut() {
-        String requestId = UUID.randomUUID().toString();
-        Cut cut = (liveBook == null
-                        ? cutClient.createCut(requestId, MARKS_VERSION)
-                        : liveBook.createCut(requestId, MARKS_VERSION))
-                .join();
+        Cut cut =
+                cutClient.createCut(UUID.randomUUID().toString(), MARKS_VERSION).join();
         return new DeliveredCut(
                 cut.getPosition(), cut.getRowCount(), cut.getManifest().getFileLength(), cut.getChecksum(), model -> {
                     try (cut) {
@@ -120,12 +116,15 @@ public final class RuthvenTarget implements Target, AutoCloseable {
                 });
     }
 
-    /** Makes {@link #takeCut} render each cut from a live book, which stops with the client. */
-    public void startLiveBook() {
-        try (Cut cut =
-                cutClient.createCut(UUID.randomUUID().toString(), MARKS_VERSION).join()) {
-            liveBook = client.getHistoryClient().startLiveBook(cut);
+    /**
+     * Makes {@link #takeCut} take a snapshot of each worker's live book, and render the cut from it. An unsharded cluster has
+     * one worker, and must have one partition. Call this before the threads that take cuts start.
+     */
+    public void startLiveBooks() {
+        if (slicedCuts == null) {
+            slicedCuts = new SlicedCuts(client, Consumers.SINGLE, 1);
         }
+        slicedCuts.startLiveBooks(MARKS_VERSION);
     }
 
     /** Downloads and verifies every byte of a retained cut, and returns its root checksum. */

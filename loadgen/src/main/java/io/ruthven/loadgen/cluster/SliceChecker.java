@@ -1,10 +1,12 @@
 package io.ruthven.loadgen.cluster;
 
+import io.ruthven.client.snapshot.BookSnapshot;
 import io.ruthven.loadgen.verify.ReferenceModel;
 import io.ruthven.loadgen.verify.RowMatcher;
 import io.ruthven.loadgen.verify.VerificationException;
 import io.ruthven.loadgen.workload.Book;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutContents;
 import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.slice.PieceHash;
 import io.ruthven.runtime.Platform;
@@ -31,12 +33,12 @@ final class SliceChecker {
         accountIndexesBySlice = ReferenceData.groupAccountIndexes(book, sliceCount);
     }
 
-    /** Checks each worker's marks and every row of its slices. The model must not change until this returns. */
-    void checkCuts(List<Cut> cuts, ReferenceModel model) {
-        Stream<Runnable> checks = cuts.stream()
-                .flatMap(cut -> Stream.concat(
-                        Stream.of(() -> checkMarks(cut, model.getBook())),
-                        IntStream.rangeClosed(
+    /** Checks the marks and every row. All {@code cuts} have one root. The model must not change until this returns. */
+    void checkCuts(List<Cut> cuts, List<BookSnapshot> snapshots, ReferenceModel model) {
+        Stream<Runnable> checks = Stream.concat(
+                Stream.of(() -> checkMarks(cuts.get(0), model.getBook())),
+                Stream.<CutContents>concat(cuts.stream(), snapshots.stream())
+                        .flatMap(cut -> IntStream.rangeClosed(
                                         cut.getSlices().first(), cut.getSlices().last())
                                 .<Runnable>mapToObj(slice -> () -> checkSlice(cut, slice, model))));
         try {
@@ -55,7 +57,7 @@ final class SliceChecker {
         }
     }
 
-    private void checkSlice(Cut cut, int slice, ReferenceModel model) {
+    private void checkSlice(CutContents cut, int slice, ReferenceModel model) {
         RowMatcher matcher = RowMatcher.ofAccounts(model, accountIndexesBySlice[slice]);
         RowBatch rows = new RowBatch();
         for (int chunkIndex = 0; chunkIndex < cut.getSliceChunkCount(slice); chunkIndex++) {

@@ -1,7 +1,9 @@
 package io.ruthven.loadgen.cluster;
 
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.snapshot.BookSnapshot;
 import io.ruthven.loadgen.run.Target.DeliveredCut;
+import io.ruthven.loadgen.run.Target.WorkerResults;
 import io.ruthven.loadgen.verify.ReferenceModel;
 import io.ruthven.loadgen.workload.Book;
 import io.ruthven.protocol.cut.Cut;
@@ -14,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** Takes and checks one process's share of the cuts of a sharded cluster. */
+/** Takes and checks one process's share of the cuts in format 2. */
 final class SlicedCuts implements AutoCloseable {
     /** The model is held at least this long before a shared cut, which another process's clock may request early. */
     private static final long MAX_CLOCK_ERROR_MS = 100;
@@ -56,27 +58,43 @@ final class SlicedCuts implements AutoCloseable {
         return "bench-" + dueMs;
     }
 
+    void startLiveBooks(String marksVersion) {
+        workers.startLiveBooks(awaitRequestId(), marksVersion);
+    }
+
     DeliveredCut takeCut(String requestId, String marksVersion) {
-        List<CutWorkers.Delivery> deliveries = workers.takeCut(requestId, marksVersion);
-        List<Cut> cuts = deliveries.stream().map(CutWorkers.Delivery::cut).toList();
+        CutWorkers.Deliveries deliveries = workers.takeCut(requestId, marksVersion);
+        List<Cut> cuts =
+                deliveries.cuts().stream().map(CutWorkers.Delivery::contents).toList();
+        List<BookSnapshot> snapshots = deliveries.snapshots().stream()
+                .map(CutWorkers.Delivery::contents)
+                .toList();
         Cut first = cuts.get(0);
         return new DeliveredCut(
                 first.getPosition(),
                 first.getRowCount(),
                 cuts.stream().mapToLong(Cut::getFileLength).sum(),
                 first.getChecksum(),
-                deliveries.stream().map(CutWorkers.Delivery::endNs).toList(),
-                model -> checkCuts(cuts, model));
+                new WorkerResults(
+                        deliveries.cuts().stream()
+                                .map(CutWorkers.Delivery::endNs)
+                                .toList(),
+                        deliveries.snapshots().stream()
+                                .map(CutWorkers.Delivery::endNs)
+                                .toList(),
+                        snapshots.stream().filter(BookSnapshot::isDownloaded).count()),
+                model -> checkCuts(cuts, snapshots, model));
     }
 
-    private void checkCuts(List<Cut> cuts, ReferenceModel model) {
+    private void checkCuts(List<Cut> cuts, List<BookSnapshot> snapshots, ReferenceModel model) {
         if (checker == null) {
             checker = new SliceChecker(model.getBook(), sliceCount, platform);
         }
         try {
-            checker.checkCuts(cuts, model);
+            checker.checkCuts(cuts, snapshots, model);
         } finally {
             cuts.forEach(Cut::close);
+            snapshots.forEach(BookSnapshot::close);
         }
     }
 

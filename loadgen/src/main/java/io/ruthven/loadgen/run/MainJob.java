@@ -15,7 +15,6 @@ import io.ruthven.loadgen.workload.IdFormat;
 import io.ruthven.loadgen.workload.KeyPattern;
 import java.math.BigDecimal;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -260,31 +259,7 @@ public final class MainJob implements AutoCloseable {
                 .put("checkpoint_completed", period.hasCheckpoint())
                 .put("generator_cores", period.generatorCores())
                 .put("measured_seconds", interval.getSeconds())
-                .putAll(describeWorkers(period));
-    }
-
-    /** Lists each cut, so that the results of several processes can be combined. Empty without shard servers. */
-    private BenchmarkResults describeWorkers(Period period) {
-        List<BenchmarkResults> cuts = riskClient.getSamples(period.interval()).stream()
-                .filter(sample -> !sample.workerIntervals().isEmpty())
-                .map(sample -> new BenchmarkResults()
-                        .put("position", sample.position())
-                        .put("checksum", sample.checksum())
-                        .put(
-                                "requested_at",
-                                Instant.now()
-                                        .minusNanos(System.nanoTime()
-                                                - sample.interval().startNs())
-                                        .toString())
-                        .put(
-                                "worker_ms",
-                                sample.workerIntervals().stream()
-                                        .map(interval -> Math.round(interval.getDurationNs() / 1e3) / 1e3)
-                                        .toList()))
-                .toList();
-        return cuts.isEmpty()
-                ? new BenchmarkResults()
-                : new BenchmarkResults().put("shard_cores", period.shardCores()).put("cuts", cuts);
+                .putAll(WorkerFigures.describeWorkers(riskClient.getSamples(interval), period));
     }
 
     /** Returns the acknowledgement latency in {@code period}. The gateways must be stopped. */

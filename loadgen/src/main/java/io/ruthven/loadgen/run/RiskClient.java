@@ -18,7 +18,7 @@ public final class RiskClient {
             long rowCount,
             long byteCount,
             String checksum,
-            List<Interval> workerIntervals) {}
+            Target.WorkerResults workers) {}
 
     private final Target target;
     private final Verifier verifier;
@@ -45,9 +45,7 @@ public final class RiskClient {
                     cut.rowCount(),
                     cut.byteCount(),
                     cut.checksum(),
-                    cut.workerEndsNs().stream()
-                            .map(endNs -> new Interval(startNs, endNs))
-                            .toList());
+                    cut.workers());
             samples.add(sample);
             verifier.addObservation(new Observation("cut", cut.position(), model -> {
                 cut.check().accept(model);

@@ -16,7 +16,6 @@ public interface Target {
     /**
      * A cut whose delivery is complete.
      *
-     * @param workerEndsNs the monotonic time at which each worker had its slices, or empty if there are no workers
      * @param check compares every row with the model at {@code position}
      */
     record DeliveredCut(
@@ -24,13 +23,20 @@ public interface Target {
             long rowCount,
             long byteCount,
             String checksum,
-            List<Long> workerEndsNs,
+            WorkerResults workers,
             Consumer<ReferenceModel> check) {
         public DeliveredCut(
                 long position, long rowCount, long byteCount, String checksum, Consumer<ReferenceModel> check) {
-            this(position, rowCount, byteCount, checksum, List.of(), check);
+            this(position, rowCount, byteCount, checksum, new WorkerResults(List.of(), List.of(), 0), check);
         }
     }
+
+    /**
+     * The monotonic times at which the workers, if there are any, had their slices of a cut.
+     *
+     * @param downloadedSnapshotCount the snapshots that no live book could supply
+     */
+    record WorkerResults(List<Long> cutEndsNs, List<Long> snapshotEndsNs, long downloadedSnapshotCount) {}
 
     /** The leader's view of the cluster. */
     record Leader(int replicaId, long electionCount, long checkpointPosition) {}
