@@ -12,31 +12,23 @@ inline emit_change(changedKey, isRemoval, quantity) {
             watch[j].isRemoved = watch[j].isRemoved || isRemoval;
             watch[j].addedQuantity = (isRemoval -> 0 : watch[j].addedQuantity + quantity)
 #endif
+#ifdef BUG_NEW_ROW_IS_NOT_RESIDENT
+        :: watch[j].state == LOADED && watch[j].key == changedKey && watch[j].row != ABSENT ->
+#else
+        :: watch[j].state == LOADED && watch[j].key == changedKey ->
+#endif
+            watch[j].row = (isRemoval -> ABSENT : ADD(watch[j].row, quantity))
         :: else
         fi
     }
-    if
-#ifdef BUG_NEW_ROW_IS_NOT_RESIDENT
-    :: residentRow[changedKey] != ABSENT ->
-#else
-    :: HAS(coveredKeys, changedKey) ->
-#endif
-        residentRow[changedKey] = (isRemoval -> ABSENT : ADD(residentRow[changedKey], quantity))
-    :: else
-    fi;
     shardRow[changedKey] = (isRemoval -> ABSENT : ADD(shardRow[changedKey], quantity))
 }
 
 inline clear_watch(id) {
-    watch[id].state = 0; watch[id].key = 0; watch[id].isRemoved = false; watch[id].addedQuantity = 0;
+    watch[id].state = 0; watch[id].key = 0; watch[id].row = ABSENT; watch[id].isRemoved = false; watch[id].addedQuantity = 0;
 #ifndef BUG_ANSWER_OF_ANY_WATCH
     watch[id].markerValue = 0
 #endif
-}
-
-inline evict_uncovered_rows() {
-    compute_covered_keys();
-    for (j : 0 .. KEYS - 1) { residentRow[j] = (HAS(coveredKeys, j) -> residentRow[j] : ABSENT) }
 }
 
 inline apply_row_values() {
@@ -49,10 +41,7 @@ inline apply_row_values() {
 #endif
         result = (watch[w].isRemoved -> ABSENT : entry.value);
         result = (watch[w].addedQuantity > 0 -> ADD(result, watch[w].addedQuantity) : result);
-#ifdef BUG_VALUES_ARE_ADDED
-        result = (residentRow[watch[w].key] == ABSENT -> result : ADD(result, residentRow[watch[w].key] - 1));
-#endif
-        residentRow[watch[w].key] = result;
+        watch[w].row = result;
         watch[w].state = LOADED; watch[w].isRemoved = false; watch[w].addedQuantity = 0
     :: else
     fi
@@ -63,14 +52,13 @@ inline apply_bulk_change() {
     for (w : 1 .. watchCount) {
         if
 #ifdef BUG_BULK_RELEASES_BY_ROWS
-        :: watch[w].state != 0 && watch[w].key == 0 && (watch[w].state == PENDING || residentRow[0] != ABSENT) -> clear_watch(w)
+        :: watch[w].state != 0 && watch[w].key == 0 && (watch[w].state == PENDING || watch[w].row != ABSENT) -> clear_watch(w)
 #else
         :: watch[w].state != 0 && watch[w].key == 0 -> clear_watch(w)
 #endif
         :: else
         fi
     }
-    evict_uncovered_rows();
     shardRow[0] = ADD(shardRow[0], 1); oracleRow[0] = ADD(oracleRow[0], 1)
 }
 

@@ -7,7 +7,7 @@
  * enabled, every command has its result and no watch is left. Deferrals and watches are bounded, which excludes a livelock.
  *
  * The log is a queue of entries that are admitted and not yet applied. A new leader keeps any prefix of it. A client sends
- * all its unanswered commands in each attempt, and the leader admits them one at a time. A key stands for the scope of a
+ * all its unanswered commands in each attempt, and the leader admits them one at a time, skipped ones again. A key stands for the scope of a
  * watch, such as an account. A fault is a leader change, a lost connection, an early release, a lost, late or repeated
  * answer, or a bulk change.
  */
@@ -57,15 +57,15 @@
 mtype = { COMMAND, DEPENDENCY, WATCH_ROWS, ROW_VALUES, RELEASE_ROWS, RESUME_CLIENT, NEW_TERM, BULK_CHANGE, PENDING, LOADED };
 
 typedef Entry { mtype kind; byte client; byte argument; byte value; bool isAwaited }
-/* `isRemoved` and `addedQuantity` are the buffered changes, composed in order. */
-typedef Watch { mtype state; byte key; bool isRemoved; byte addedQuantity; byte markerValue }
+/* `row` is the value of a loaded watch. `isRemoved` and `addedQuantity` are the buffered changes, composed in order. */
+typedef Watch { mtype state; byte key; byte row; bool isRemoved; byte addedQuantity; byte markerValue }
 
 Entry queue[QUEUE_CAPACITY];
 byte queueLength;
 
 /* Replicated state. Watch IDs start at 1 and are never reused, like log positions. */
 Watch watch[WATCH_IDS];
-byte residentRow[KEYS], nextSequence[CLIENTS], recordedResult[CLIENTS * MAX_COMMANDS];
+byte nextSequence[CLIENTS], recordedResult[CLIENTS * MAX_COMMANDS];
 bool isDeferred[CLIENTS], isSharedFillBooked;
 
 /* The rows of the shard servers, which apply the changes that the voters emit. */
@@ -75,6 +75,9 @@ byte shardRow[KEYS];
 byte watchCount, ownWatch[CLIENTS * KEYS], requiredKeys[CLIENTS], requiredSequence[CLIENTS], admittedCount[CLIENTS];
 byte valuesCount[CLIENTS * KEYS], correctAnswerCount[CLIENTS * KEYS], wrongAnswerCount[CLIENTS * KEYS];
 bool isAnswerLost[CLIENTS * KEYS], isAttemptOpen[CLIENTS] = true, isFenced[CLIENTS], isReady = true;
+/* A client is paused from its deferral until its ResumeClient has applied. Its attempt then continues at `requeuedSequence`. */
+bool isPaused[CLIENTS], hasSkippedCommands[CLIENTS];
+byte requeuedSequence[CLIENTS];
 
 /* Clients. `isConnected` is false from a failure or a lost connection until the next attempt arrives. */
 byte program[CLIENTS * MAX_COMMANDS], answeredCount[CLIENTS];
@@ -85,8 +88,8 @@ byte oracleRow[KEYS], oracleResult[CLIENTS * MAX_COMMANDS], decidedCount[CLIENTS
 byte lateWatch;
 bool isOracleFillBooked, isStarted;
 
-/* Functions of the state, which summarize_state computes. Each is a mask of keys or of clients. */
-byte coveredKeys, clientsWithEntries, clientsWithOriginals;
+/* Functions of the state, which summarize_state computes. Each but the first is a mask of keys or of clients. */
+byte residentRow[KEYS], coveredKeys, clientsWithEntries, clientsWithOriginals;
 
 /* Temporaries, which summarize_state clears. */
 byte i, j, w, c, slot, result, missingKeys, movedQuantity;
@@ -110,7 +113,7 @@ Entry entry;
 #ifdef BUG_ORIGINAL_OF_FAILED_ATTEMPT
 #define MAY_BE_ORIGINAL(n) true
 #else
-#define MAY_BE_ORIGINAL(n) !isDeferred[queue[n].client]
+#define MAY_BE_ORIGINAL(n) !isPaused[queue[n].client]
 #endif
 #ifdef BUG_ONE_ANSWER
 #define EQUAL_ANSWERS 1
@@ -139,8 +142,14 @@ inline append_entry(entryKind, entryClient, entryArgument, entryValue) {
 }
 
 inline compute_covered_keys() {
-    coveredKeys = 0;
-    for (j : 1 .. watchCount) { coveredKeys = coveredKeys | ((watch[j].state == LOADED) << watch[j].key) }
+    coveredKeys = 0; residentRow[0] = ABSENT; residentRow[1] = ABSENT;
+    for (j : 1 .. watchCount) {
+        if
+        :: watch[j].state == LOADED && !HAS(coveredKeys, watch[j].key) ->
+            coveredKeys = coveredKeys | BIT(watch[j].key); residentRow[watch[j].key] = watch[j].row
+        :: else
+        fi
+    }
 }
 
 inline summarize_state() {
@@ -193,20 +202,14 @@ inline drop_results(owner) {
     for (j : 0 .. queueLength - 1) { queue[j].isAwaited = queue[j].isAwaited && queue[j].client != owner }
 }
 
-/* The leader reacts to a new mark of its own term. An attempt that still waits at the fence does not fail. */
+/* The leader reacts to a new mark of its own term. It admits the skipped commands again, unless a later attempt has arrived. */
 inline handle_deferral() {
-    if
-#ifdef BUG_NO_ATTEMPT_FENCE
-    :: isConnected[c] && !entry.isAwaited
+    isPaused[c] = true; requeuedSequence[c] = entry.argument;
+#ifdef BUG_REQUEUES_SUPERSEDED_ATTEMPT
+    hasSkippedCommands[c] = true;
 #else
-    :: isFenced[c]
+    hasSkippedCommands[c] = !isFenced[c];
 #endif
-    :: else ->
-        drop_results(c);
-#ifndef BUG_ATTEMPT_CONTINUES
-        isAttemptOpen[c] = false; admittedCount[c] = 0
-#endif
-    fi;
     append_entry(RESUME_CLIENT, c, 0, 0);
 #ifdef BUG_ONLY_LAST_MISSING_KEY
     release_client_watches(c);
@@ -269,11 +272,7 @@ inline apply_entry() {
     :: entry.kind == WATCH_ROWS ->
         w = entry.argument; watch[w].state = PENDING; watch[w].key = entry.value; watch[w].markerValue = shardRow[entry.value]
     :: entry.kind == ROW_VALUES -> apply_row_values()
-    :: entry.kind == RELEASE_ROWS ->
-#ifdef BUG_RELEASE_EVICTS_SHARED_ROWS
-        if :: watch[entry.argument].state == LOADED -> residentRow[watch[entry.argument].key] = ABSENT :: else fi;
-#endif
-        clear_watch(entry.argument); evict_uncovered_rows()
+    :: entry.kind == RELEASE_ROWS -> clear_watch(entry.argument)
     :: entry.kind == RESUME_CLIENT -> isDeferred[entry.client] = false
     :: entry.kind == BULK_CHANGE -> apply_bulk_change()
     :: entry.kind == NEW_TERM ->
@@ -282,7 +281,6 @@ inline apply_entry() {
 #endif
 #ifndef BUG_WATCHES_SURVIVE_TERM
         for (w : 1 .. watchCount) { clear_watch(w) }
-        evict_uncovered_rows();
 #endif
         isReady = true;
         for (i : 0 .. queueLength - 1) { isReady = isReady && queue[i].kind != NEW_TERM }
@@ -309,7 +307,7 @@ inline change_leader(keptLength) {
     for (i : 0 .. CLIENTS - 1) {
         drop_results(i);
         isAttemptOpen[i] = false; isFenced[i] = false; admittedCount[i] = 0; requiredKeys[i] = 0; requiredSequence[i] = 0;
-        deferralCount[i] = 0
+        deferralCount[i] = 0; isPaused[i] = false; hasSkippedCommands[i] = false; requeuedSequence[i] = 0
     }
 }
 
@@ -321,9 +319,17 @@ inline admit_command(kindOfEntry) {
 
 inline start_attempt() {
     isConnected[_pid] = true; isAttemptOpen[_pid] = true; admittedCount[_pid] = answeredCount[_pid];
+#ifndef BUG_REQUEUES_SUPERSEDED_ATTEMPT
+    hasSkippedCommands[_pid] = false;
+#endif
 #ifndef BUG_NO_ATTEMPT_FENCE
     isFenced[_pid] = HAS(clientsWithEntries, _pid)
 #endif
+}
+
+inline requeue_commands() {
+    admittedCount[_pid] = (hasSkippedCommands[_pid] -> requeuedSequence[_pid] : admittedCount[_pid]);
+    isPaused[_pid] = false; hasSkippedCommands[_pid] = false; requeuedSequence[_pid] = 0
 }
 
 inline prefetch_rows() {
@@ -360,14 +366,19 @@ inline propose_bulk_change() { faultCount++; append_entry(BULK_CHANGE, 0, 0, 0) 
 #ifdef BUG_HOLD_ON_ANY_WATCH
 #define IS_FETCHED(k) (!HAS(requiredKeys[_pid], k) || HAS(coveredKeys, k))
 #else
-#define IS_FETCHED(k) (!HAS(requiredKeys[_pid], k) || OWN_STATE(k) == LOADED)
+#define IS_FETCHED(k) (!HAS(requiredKeys[_pid], k) || valuesCount[OWN(k)] > 0)
 #endif
 #ifdef BUG_NO_HOLD
 #define IS_HELD false
 #else
 #define IS_HELD (admittedCount[_pid] == requiredSequence[_pid] && !(IS_FETCHED(0) && IS_FETCHED(1)))
 #endif
-#define HAS_NEXT_COMMAND (isStarted && isReady && isAttemptOpen[_pid] && !isFenced[_pid] && admittedCount[_pid] < COMMAND_COUNT(_pid))
+#ifdef BUG_ADMITS_WHILE_DEFERRED
+#define IS_OPEN (isAttemptOpen[_pid] && !isFenced[_pid])
+#else
+#define IS_OPEN (isAttemptOpen[_pid] && !isFenced[_pid] && !isPaused[_pid])
+#endif
+#define HAS_NEXT_COMMAND (isStarted && isReady && IS_OPEN && admittedCount[_pid] < COMMAND_COUNT(_pid))
 #define MAY_ADMIT (HAS_NEXT_COMMAND && queueLength < PIPELINE && !IS_HELD)
 #define MAY_ANSWER(k) (OWN_STATE(k) == PENDING && !isAnswerLost[OWN(k)])
 #ifdef WRONG_COPY
@@ -403,6 +414,7 @@ active [CLIENTS] proctype session() {
     :: STEP(HAS_NEXT_COMMAND && (NEXT_COMMAND == CLOSE || NEXT_COMMAND == MOVE) && requiredKeys[_pid] == 0 &&
             admittedCount[_pid] == nextSequence[_pid], prefetch_rows())
     :: STEP(isReady && !isConnected[_pid] && answeredCount[_pid] < COMMAND_COUNT(_pid), start_attempt())
+    :: STEP(isPaused[_pid] && !isDeferred[_pid], requeue_commands())
     :: STEP(isFenced[_pid] && !HAS(clientsWithEntries, _pid), isFenced[_pid] = false)
     :: STEP(isStarted && MAY_FAIL && isConnected[_pid] && answeredCount[_pid] < COMMAND_COUNT(_pid), lose_connection())
     WATCH_STEPS(0)

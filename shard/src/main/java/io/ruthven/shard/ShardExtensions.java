@@ -3,6 +3,7 @@ package io.ruthven.shard;
 import io.ruthven.shard.extension.ShardContext;
 import io.ruthven.shard.extension.ShardExtension;
 import io.ruthven.shard.read.ShardReads;
+import io.ruthven.shard.watch.WatchReporter;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,6 +16,7 @@ final class ShardExtensions {
         List<ShardExtension> extensions = new ArrayList<>();
         extensions.add(new CutSummaries(context));
         extensions.add(new ShardReads(context));
+        extensions.add(new WatchReporter(context));
         return extensions;
     }
 }

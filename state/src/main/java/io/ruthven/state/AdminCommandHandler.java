@@ -93,8 +93,7 @@ final class AdminCommandHandler {
         Command recorded = command;
         ReferenceCatalog reference = catalogs.getReference();
         if (command instanceof UpdateAccount update) {
-            recorded = new PutAccount(
-                    update.mergeInto(reference.findAccount(update.account().id())));
+            recorded = new PutAccount(state.getLedger().mergeAccount(update));
         } else if (command instanceof UpdateInstrument update) {
             try {
                 recorded = new PutInstrument(update.mergeInto(
@@ -169,6 +168,8 @@ final class AdminCommandHandler {
                 DurabilityRules.applyCommand(catalogs, (DurabilityCommand) command, this::addCheckpoint);
             case SLICE_REPORT -> shardRules.addSliceReport((SliceReport) command);
             case HEADER_REPORT -> shardRules.addHeaderReport((HeaderReport) command);
+            case WATCH_ROWS, ROW_VALUES, RELEASE_ROWS, RESUME_CLIENT, ROW_REPORT ->
+                throw new IllegalArgumentException(command.getType() + " belongs to the rules of watches");
             case UPDATE_INSTRUMENT, UPDATE_ACCOUNT ->
                 throw new IllegalArgumentException(command.getType() + " must be merged into its definition");
             case FILL,
@@ -235,6 +236,7 @@ final class AdminCommandHandler {
                     DRAIN_SHARD -> {}
             case MARK_READ, MARK_LOOKUP -> {}
             case RELEASE_CUT, SET_RETENTION, DELETE_HISTORY, CHECKPOINT, CHECKSUM_REPORT, DESCRIBE_CUT -> {}
+            case WATCH_ROWS, ROW_VALUES, RELEASE_ROWS, RESUME_CLIENT, ROW_REPORT -> {}
             case DELETE_UNUSED_HISTORY,
                     RESEND,
                     DEFINE_SOURCE,

@@ -4,6 +4,7 @@ import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.EndOfDay;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.SourceStatistics;
+import io.ruthven.protocol.command.StartSharding;
 import io.ruthven.rows.cut.CutSource;
 import io.ruthven.rows.position.PositionStore;
 import io.ruthven.state.booking.Ledger;
@@ -70,8 +71,8 @@ final class ReplicatedState {
     }
 
     /** Requires that there has never been a row. */
-    void startSharding(int sliceCount) {
-        catalogs.startSharding(sliceCount);
+    void startSharding(StartSharding start) {
+        catalogs.startSharding(start);
         ledger = new Ledger(catalogs, history, recorder, positions, ledger.getSourceStatistics());
     }
 

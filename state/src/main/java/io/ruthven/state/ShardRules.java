@@ -47,7 +47,7 @@ final class ShardRules {
                 || catalogs.getCuts().hasCuts()) {
             return Result.ofRejected(Reason.CLUSTER_NOT_EMPTY);
         }
-        state.startSharding(start.sliceCount());
+        state.startSharding(start);
         attachChangeDigests();
         return Result.ofApplied(getPosition());
     }

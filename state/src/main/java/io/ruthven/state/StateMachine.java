@@ -18,11 +18,13 @@ import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.ResultSink;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.command.WatchCommand;
 import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.slice.SliceMap;
 import io.ruthven.rows.cut.CutSource;
 import io.ruthven.rows.position.PositionStore;
 import io.ruthven.state.booking.Ledger;
+import io.ruthven.state.booking.context.MissingRowException;
 import io.ruthven.state.booking.trade.StatelessRules;
 import io.ruthven.state.catalog.CatalogReads;
 import io.ruthven.state.catalog.Catalogs;
@@ -73,6 +75,7 @@ public final class StateMachine {
     private final LogState log;
     private final AdminCommandHandler adminCommands;
     private final ShardRules shardRules;
+    private final WatchRules watchRules;
     private final CutRootFinder cutRoots;
     private final FillHistory history;
     private final BatchParser parser = new BatchParser();
@@ -96,6 +99,7 @@ public final class StateMachine {
         this.log = catalogs.getLog();
         this.shardRules = new ShardRules(state, requiredReportCount);
         this.adminCommands = new AdminCommandHandler(state, shardRules, requiredReportCount);
+        this.watchRules = new WatchRules(state);
         this.cutRoots = new CutRootFinder(history);
         this.history = history;
         this.completedPosition = new AtomicLong(log.getPosition());
@@ -141,6 +145,7 @@ public final class StateMachine {
 
     /** Sets the term and the leader's time for the commands that follow. */
     public void beginEntry(long term, long timestampMicros) {
+        watchRules.beginEntry(term);
         log.beginEntry(term, timestampMicros);
     }
 
@@ -230,12 +235,12 @@ public final class StateMachine {
         resolver.resolveBatch(batch);
         state.getLedger().beginBatch(batch, principal);
         batch.setFirstPosition(log.getPosition() + 1);
-        int index = state.getLedger().applySpan(batch, 0);
+        int index = applySpan(batch, 0);
         while (index < batch.getCommandCount()) {
             if (!batch.hasEarlyResult(index)) {
                 applySingleCommand(batch, index, principal);
             }
-            index += 1 + state.getLedger().applySpan(batch, index + 1);
+            index += 1 + applySpan(batch, index + 1);
         }
         completedPosition.setRelease(log.getPosition());
     }
@@ -298,6 +303,10 @@ public final class StateMachine {
     /** Returns the live catalog, for the owning thread only. */
     public ClientCatalog getClients() {
         return catalogs.getClients();
+    }
+
+    public WatchRules getWatches() {
+        return watchRules;
     }
 
     /** Returns a copy of the row digests of the buckets. */
@@ -428,9 +437,15 @@ public final class StateMachine {
         return adminCommands.findMarksToRestore(command);
     }
 
+    /** A span may include fills of a deferred client. */
+    private int applySpan(PreparedBatch batch, int startIndex) {
+        return getClients().getDeferred().isEmpty() ? state.getLedger().applySpan(batch, startIndex) : 0;
+    }
+
     private void applySingleCommand(PreparedBatch batch, int index, String principal) {
         log.advancePosition(1);
-        if (!state.getLedger().tryApplyCopy(batch, index, principal)
+        if (!watchRules.trySkipCommand(batch, index, principal)
+                && !state.getLedger().tryApplyCopy(batch, index, principal)
                 && !state.getLedger().tryApplyFills(batch, index)
                 && !state.getLedger().tryApplyPrepared(batch, index, principal)) {
             applyDecodedCommand(batch, index, principal);
@@ -443,13 +458,21 @@ public final class StateMachine {
         state.getLedger().beginBatch(batch, principal);
         for (int index = 0; index < batch.getCommandCount(); index++) {
             log.advancePosition(1);
-            applyDecodedCommand(batch, index, principal);
+            if (!watchRules.trySkipCommand(batch, index, principal)) {
+                applyDecodedCommand(batch, index, principal);
+            }
         }
     }
 
     private void applyDecodedCommand(PreparedBatch batch, int index, String principal) {
         Command command = batch.getCommand(index);
-        Result result = applyCommand(command, principal);
+        Result result;
+        try {
+            result = applyCommand(command, principal);
+        } catch (MissingRowException e) {
+            watchRules.deferClient(batch, index, e);
+            return;
+        }
         batch.setResult(index, result);
         if (command != null) {
             // A checkpoint, which the listener takes, includes the result of its own command.
@@ -479,7 +502,9 @@ public final class StateMachine {
         if (command instanceof Booking || command instanceof Group) {
             return state.getLedger().applyBookings(command, principal);
         }
-        return adminCommands.applyAndRecord(command, principal);
+        return command instanceof WatchCommand watchCommand
+                ? watchRules.applyCommand(watchCommand, principal)
+                : adminCommands.applyAndRecord(command, principal);
     }
 
     private void notifyListener(Command command) {

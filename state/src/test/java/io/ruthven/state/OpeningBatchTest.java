@@ -22,12 +22,15 @@ import io.ruthven.protocol.command.PutAccounts;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.ResumeClient;
 import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.command.StartSharding;
+import io.ruthven.protocol.command.WatchTarget;
 import io.ruthven.protocol.feed.ChangeCodec;
 import io.ruthven.protocol.history.RowChange;
+import io.ruthven.state.client.DeferredClients;
 import io.ruthven.state.feed.ChangeExtractor;
 import io.ruthven.state.history.FillHistory;
 import java.math.BigDecimal;
@@ -181,7 +184,10 @@ class OpeningBatchTest {
         assertThat(voters.machine.getBucketDigests()).isEqualTo(state.computeDigestsFromRows());
         assertThat(extractChanges(voters)).isEqualTo(extractChanges(state));
         for (RowChange row : List.of(ROWS.get(1), createRow(2, STOCK, "1", "1"), createRow(2, OPTION, "1", "1"))) {
-            voters.requireRejected(createBatch("c", List.of(row)), Reason.ROWS_ON_SHARD_SERVERS);
+            assertThat(voters.applyCommand(createBatch("c", List.of(row)))).isEqualTo(WatchRules.SKIPPED);
+            assertThat(voters.machine.getWatches().getMissingTargets(voters.machine.getPosition()))
+                    .containsExactly(WatchTarget.ofRow(row.accountId(), row.instrumentId()));
+            voters.applyBytes(new ResumeClient(DeferredClients.ANONYMOUS_CLIENT_ID).toBytes(), "");
         }
     }
 

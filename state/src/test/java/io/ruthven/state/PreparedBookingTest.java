@@ -109,6 +109,12 @@ class PreparedBookingTest {
         byte[] checkpoint = pipelined.checkpoints.get(pipelined.requireApplied(new Checkpoint()));
         pipelined.machine = StateFixture.restoreMachine(checkpoint, hideHalfOfMemory(pipelined.history), 2);
         pipelined.machine.setListener(pipelined);
+        // No watch is loaded, so a command that reads is dropped, and its client continues.
+        for (StateMachine machine : List.of(reference.machine, pipelined.machine)) {
+            machine.getWatches()
+                    .setSkipListener(
+                            position -> machine.getClients().getDeferred().resumeAllClients());
+        }
 
         SplittableRandom random = new SplittableRandom(seed);
         AmendmentGenerator generator = new AmendmentGenerator(seed, seed % 3 == 0);

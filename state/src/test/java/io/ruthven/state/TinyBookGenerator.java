@@ -14,6 +14,7 @@ import io.ruthven.protocol.command.AssignCopy;
 import io.ruthven.protocol.command.BindIdRecipe;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.CheckpointSlices;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Command;
@@ -24,8 +25,10 @@ import io.ruthven.protocol.command.DefineSource;
 import io.ruthven.protocol.command.DeleteHistory;
 import io.ruthven.protocol.command.DescribeCut;
 import io.ruthven.protocol.command.DismissPending;
+import io.ruthven.protocol.command.DrainShard;
 import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.Expiry;
+import io.ruthven.protocol.command.FileReport;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.FinishDate;
@@ -33,23 +36,34 @@ import io.ruthven.protocol.command.FreezeDates;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.HeaderReport;
+import io.ruthven.protocol.command.HeldReport;
 import io.ruthven.protocol.command.IdRecipe;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.JoinCopies;
 import io.ruthven.protocol.command.Mark;
+import io.ruthven.protocol.command.MarkRead;
 import io.ruthven.protocol.command.MarksVersion;
 import io.ruthven.protocol.command.OpeningBatch;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.OpeningRows;
+import io.ruthven.protocol.command.PressureReport;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutAccounts;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.RegisterShard;
 import io.ruthven.protocol.command.ReleaseCut;
+import io.ruthven.protocol.command.ReleaseRows;
+import io.ruthven.protocol.command.RemoveCopy;
 import io.ruthven.protocol.command.Resend;
 import io.ruthven.protocol.command.ResetLogTime;
 import io.ruthven.protocol.command.RestoreMarks;
+import io.ruthven.protocol.command.ResumeClient;
 import io.ruthven.protocol.command.Retirement;
+import io.ruthven.protocol.command.RetractHeld;
 import io.ruthven.protocol.command.Reversal;
+import io.ruthven.protocol.command.RowReport;
+import io.ruthven.protocol.command.RowValues;
+import io.ruthven.protocol.command.Selection;
 import io.ruthven.protocol.command.SetRetention;
 import io.ruthven.protocol.command.SliceReport;
 import io.ruthven.protocol.command.Split;
@@ -58,7 +72,11 @@ import io.ruthven.protocol.command.Trade;
 import io.ruthven.protocol.command.Transfer;
 import io.ruthven.protocol.command.UpdateAccount;
 import io.ruthven.protocol.command.UpdateInstrument;
+import io.ruthven.protocol.command.WatchRows;
+import io.ruthven.protocol.command.WatchTarget;
+import io.ruthven.protocol.slice.CopyState;
 import io.ruthven.protocol.slice.PieceHash;
+import io.ruthven.protocol.slice.SliceFile;
 import io.ruthven.protocol.slice.SlicePiece;
 import io.ruthven.protocol.slice.SliceSummary;
 import java.math.BigDecimal;
@@ -69,6 +87,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** Generates every type of command for two accounts and few units, so that rows are often flat and dates end often. */
 final class TinyBookGenerator {
@@ -79,9 +98,12 @@ final class TinyBookGenerator {
     private final List<Command> bookings = new ArrayList<>();
     private List<Trade> aliasedMembers = List.of();
     private int day;
+    /** Consecutive seeds start at different maintenance commands and take them in turn, so a few dozen cover all of them. */
+    private int maintenanceIndex;
 
     TinyBookGenerator(long seed) {
         random = new SplittableRandom(seed);
+        maintenanceIndex = 3 * (int) seed;
     }
 
     /** Returns the next commands for a log whose last position is {@code position}. */
@@ -104,12 +126,13 @@ final class TinyBookGenerator {
                 generateMarks(name)
                         .toCommands("", DATE.plusDays(day).atStartOfDay().atOffset(ZoneOffset.UTC));
             case 13, 14 -> List.of(new CreateCut("cut-" + position, ""));
-            case 15 -> {
-                Command command = generateMaintenance(name, recentPosition);
-                yield command instanceof DeleteHistory deletion
-                        ? List.of(new DeleteHistory(deletion.position(), false), deletion)
-                        : List.of(command);
-            }
+            case 15 ->
+                Stream.generate(() -> generateMaintenance(name, recentPosition))
+                        .limit(4)
+                        .flatMap(command -> command instanceof DeleteHistory deletion
+                                ? Stream.of(new DeleteHistory(deletion.position(), false), deletion)
+                                : Stream.of(command))
+                        .toList();
             case 16, 17, 18, 19, 20, 21 -> List.of(generateBooking(), generateAliasedGroup());
             default -> List.of(generateBooking());
         };
@@ -168,9 +191,24 @@ final class TinyBookGenerator {
                 new AssignCopy(1, List.of(0)),
                 new SliceReport(
                         position, 1, new UUID(0, 0), List.of(new SlicePiece(0, ZERO_HASH, new SliceSummary(0, 0, 0)))),
+                new WatchRows(List.of(WatchTarget.ofInstrument(STOCK))),
+                new RowValues(position, RowValues.Progress.LOADED, List.of(), List.of()),
+                new ReleaseRows(position),
+                new ResumeClient(position),
+                new RowReport(position, 1, new UUID(0, 0), false, List.of()),
+                new CheckpointSlices(random.nextBoolean()),
+                new FileReport(position, 1, new UUID(0, 0), List.of(new SliceFile(0, 1, 0, new SliceSummary(0, 0, 0)))),
+                new HeldReport(1, new UUID(0, 0), List.of(new CopyState(0, position, position))),
+                new RemoveCopy(1, List.of(0)),
+                new RetractHeld(1, new UUID(0, 0), List.of(0)),
+                new JoinCopies(1, new UUID(0, 0)),
+                new PressureReport(1, new UUID(0, 0), false, true),
+                new DrainShard(1, random.nextBoolean()),
+                new MarkRead(1, new Selection.Rows("", STOCK, false)),
+                new MarkRead(1, new Selection.Accounts(List.of(name), Selection.Accounts.Scope.ONLY_KEYS)),
                 new HeaderReport(position, 1, ZERO_HASH, ZERO_HASH),
                 new ChecksumReport(ChecksumReport.Subject.CUT, position, 1 + random.nextInt(3), 0, "00"));
-        return commands.get(random.nextInt(commands.size()));
+        return commands.get(Math.floorMod(maintenanceIndex++, commands.size()));
     }
 
     private Command generateBooking() {

@@ -69,20 +69,6 @@ class ShardedCommandsTest {
     }
 
     @Test
-    void refusesBookingsThatReadRows() {
-        assertThat(new CommandResult[] {
-                    fixture.loadCsv(
-                            "positions",
-                            "account_id,instrument_id,quantity,cash\n2,1,5,0\n",
-                            "--trade-date=2026-03-02"),
-                    fixture.loadCsv("splits", BOOKING_COLUMNS + "numerator,denominator\n2026-03-03,s,1,test,2,1\n"),
-                    fixture.loadCsv("expiries", BOOKING_COLUMNS + "settlement_price\n2026-03-03,e,1,test,2\n")
-                })
-                .allSatisfy(
-                        result -> assertThat(result.assertExitStatus(1).err()).contains("rows_on_shard_servers"));
-    }
-
-    @Test
     void bookingsThatReadNoRowReachTheShardServers() throws IOException {
         fixture.loadCsv(
                         "adjustments",

@@ -41,6 +41,7 @@ public sealed interface Command
                 DurabilityCommand,
                 SliceReport,
                 HeaderReport,
+                WatchCommand,
                 ChecksumReport {
     CommandType getType();
 

@@ -57,6 +57,11 @@ public enum CommandType {
     ASSIGN_COPY(72, Category.INTERNAL, 4),
     SLICE_REPORT(74, Category.SHARD, 4),
     HEADER_REPORT(75, Category.INTERNAL, 4),
+    WATCH_ROWS(80, Category.INTERNAL, 4),
+    ROW_VALUES(81, Category.INTERNAL, 4),
+    RELEASE_ROWS(82, Category.INTERNAL, 4),
+    RESUME_CLIENT(83, Category.INTERNAL, 4),
+    ROW_REPORT(84, Category.SHARD, 4),
     CHECKPOINT_SLICES(76, Category.ADMINISTRATION, 4),
     FILE_REPORT(77, Category.SHARD, 4),
     HELD_REPORT(78, Category.SHARD, 4),
@@ -153,6 +158,7 @@ public enum CommandType {
                     PRESSURE_REPORT,
                     DRAIN_SHARD -> false;
             case MARK_READ, MARK_LOOKUP -> false;
+            case WATCH_ROWS, ROW_VALUES, RELEASE_ROWS, RESUME_CLIENT, ROW_REPORT -> false;
             case GENESIS, RESET_LOG_TIME, CHECKPOINT, CHECKSUM_REPORT, RESEND -> false;
             case START_SHARDING, REGISTER_SHARD, ASSIGN_COPY, SLICE_REPORT, HEADER_REPORT -> false;
         };
@@ -225,6 +231,11 @@ public enum CommandType {
             case JOIN_COPIES -> new JoinCopies(reader.readUnsignedByte(), reader.readUuid());
             case PRESSURE_REPORT -> PressureReport.decodeBody(reader);
             case DRAIN_SHARD -> new DrainShard(reader.readUnsignedByte(), reader.readBoolean());
+            case WATCH_ROWS -> WatchRows.decodeBody(reader);
+            case ROW_VALUES -> RowValues.decodeBody(reader);
+            case RELEASE_ROWS -> new ReleaseRows(reader.readVarLong());
+            case RESUME_CLIENT -> new ResumeClient(reader.readLong());
+            case ROW_REPORT -> RowReport.decodeBody(reader);
             case RESEND -> Resend.decodeBody(reader);
             case CHECKSUM_REPORT -> ChecksumReport.decodeBody(reader);
         });

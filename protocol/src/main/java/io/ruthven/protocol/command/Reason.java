@@ -74,7 +74,7 @@ public enum Reason {
     HISTORY_DELETED("the history of this position was deleted; history show prints the oldest position", CUT_EXPIRED),
     AMBIGUOUS_ALIAS("the execution is booked under another side code or for another order", CONTENTS_DIFFER),
     ROWS_ON_SHARD_SERVERS(
-            "the command must read rows, which a sharded cluster does not support: it is an opening position or a corporate action, or its amounts exceed the overflow allowance",
+            "the instrument has more than 100,000 rows, and a sharded cluster does not support a corporate action on as many",
             UNSUPPORTED_VERSION),
     UNSUPPORTED_WHEN_SHARDED(
             "a sharded cluster does not support end of day, past cuts, history deletion or checksum reports of cuts",

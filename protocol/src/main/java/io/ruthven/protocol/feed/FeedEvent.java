@@ -27,6 +27,7 @@ public record FeedEvent(Command command, long[] bucketDigests) {
     public static boolean isMarkerType(CommandType type) {
         return type == CommandType.CHECKPOINT_SLICES
                 || type == CommandType.MARK_READ
+                || type == CommandType.WATCH_ROWS
                 || type == CommandType.CREATE_CUT
                 || type == CommandType.PIN_END_OF_DAY;
     }

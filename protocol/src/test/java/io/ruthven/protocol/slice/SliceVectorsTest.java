@@ -10,8 +10,12 @@ import io.ruthven.protocol.command.Attributes;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.HeaderReport;
 import io.ruthven.protocol.command.RegisterShard;
+import io.ruthven.protocol.command.RowValue;
+import io.ruthven.protocol.command.RowValues;
 import io.ruthven.protocol.command.SliceReport;
 import io.ruthven.protocol.command.StartSharding;
+import io.ruthven.protocol.command.WatchRows;
+import io.ruthven.protocol.command.WatchTarget;
 import io.ruthven.protocol.cut.CutPiece;
 import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.cut.RowKey;
@@ -72,7 +76,12 @@ class SliceVectorsTest {
     void commandsMatchVectors() {
         String hash = "df3f619804a92fdb4057192dc43dd748ea778adc52bc498ce80524c014b81119";
         String incarnation = "01000000000000000200000000000000";
-        assertBytes(new StartSharding(256), "03468002");
+        assertBytes(new StartSharding(256), "0c468002808080808080808040");
+        assertBytes(
+                new WatchRows(List.of(WatchTarget.ofRow(1, 2), WatchTarget.ofInstrument(3))), "0a50020082808080100203");
+        assertBytes(
+                new RowValues(9, RowValues.Progress.LOADED, List.of(new RowValue(5, -1, 0, 2, 3, 4)), List.of()),
+                "0c510901010501000406040000");
         assertBytes(new RegisterShard(4, "a", new UUID(1, 2), 5), "1547040161" + incarnation + "05");
         assertBytes(new AssignCopy(4, List.of(0, 255)), "0548040200ff");
         assertBytes(

@@ -1,6 +1,8 @@
 package io.ruthven.rows.position;
 
+import io.ruthven.protocol.command.RowValue;
 import io.ruthven.protocol.cut.RowBatch;
+import java.util.List;
 
 /** Rows with their {@link RowDates}. */
 public final class DatedRows {
@@ -10,6 +12,15 @@ public final class DatedRows {
     DatedRows(int capacity) {
         rows = new RowBatch(capacity);
         dates = new long[capacity];
+    }
+
+    public static DatedRows of(List<RowValue> values) {
+        DatedRows result = new DatedRows(values.size());
+        for (RowValue value : values) {
+            result.dates[result.getRowCount()] = RowDates.pack(value.firstTradeDate(), value.lastTradeDate());
+            result.rows.addRow(value.key(), value.quantity(), value.cashHigh(), value.cashLow());
+        }
+        return result;
     }
 
     public int getRowCount() {

@@ -4,6 +4,8 @@ import io.ruthven.protocol.command.ResultSink;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 
 /** The copies that were removed from one submission, in order, each with its original. Reusable. */
 public final class CopyList {
@@ -84,6 +86,27 @@ public final class CopyList {
     /** Requires {@link #areOriginalsDequeued}. */
     public boolean hasRefusedOriginal() {
         return hasRefusedOriginal;
+    }
+
+    /** Returns whether an admitted original has been skipped, or may be because {@code isDeferred} holds for its client. */
+    public boolean hasSkippedOriginal(LongPredicate isDeferred) {
+        for (PublishedBatch batch : batches) {
+            if (batch.epoch == PublishedBatch.REFUSED || (!batch.isDecided && isDeferred.test(batch.clientId))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Passes the client of each admitted original that has no result yet to {@code consumer}, perhaps more than once. */
+    public void forEachUndecidedClient(LongConsumer consumer) {
+        PublishedBatch previous = null;
+        for (PublishedBatch batch : batches) {
+            if (!batch.isDecided && (previous == null || previous.clientId != batch.clientId)) {
+                consumer.accept(batch.clientId);
+                previous = batch;
+            }
+        }
     }
 
     /** Keeps only the first {@code retainedCount} copies. Requires {@link #areOriginalsDequeued}. */

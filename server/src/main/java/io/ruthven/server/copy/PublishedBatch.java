@@ -29,6 +29,11 @@ public final class PublishedBatch {
     /** The epoch of the batch's admission, {@link #QUEUED}, {@link #CHECKING} or {@link #REFUSED}. */
     volatile long epoch;
 
+    /** The client that the log names for the admitted batch, and whether all its commands have their results. */
+    long clientId;
+
+    boolean isDecided;
+
     private final byte[] states;
 
     /** For each published command, the offset of its record from {@link #startOffset} above its length. */
@@ -52,6 +57,14 @@ public final class PublishedBatch {
     /** Precedes the sequencer's search for duplicates, whose results may be outdated for a copy that arrives later. */
     public void markChecking() {
         epoch = CHECKING;
+    }
+
+    public void setClientId(long clientId) {
+        this.clientId = clientId;
+    }
+
+    public void markDecided() {
+        isDecided = true;
     }
 
     void markAdmitted(PreparedBatch commands, long currentEpoch) {

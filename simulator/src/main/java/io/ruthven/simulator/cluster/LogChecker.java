@@ -16,12 +16,14 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /** Checks Raft's invariants across all incarnations of all replicas, and feeds the committed log to the model. */
 final class LogChecker {
     /** {@code maxCommitTerm} is the term of the replica that first applied the entry. */
-    private record Commit(LogEntry entry, long maxCommitTerm, long position) {}
+    private record Commit(LogEntry entry, long maxCommitTerm, long position, Set<Long> skippedPositions) {}
 
     /** Recovering the disks costs more than a commit does, so only some indexes are checked. */
     private static final int DURABILITY_CHECK_INTERVAL = 16;
@@ -64,15 +66,19 @@ final class LogChecker {
         }
     }
 
-    void checkAppliedEntry(int replicaId, long replicaTerm, LogEntry entry, long position) {
+    /** The model does not decide which commands wait for rows. It takes {@code allSkipped} from the first replica. */
+    void checkAppliedEntry(int replicaId, long replicaTerm, LogEntry entry, long position, Set<Long> allSkipped) {
+        Set<Long> skippedPositions =
+                allSkipped.stream().filter(skipped -> skipped <= position).collect(Collectors.toSet());
         if (entry.index() == commits.size() + 1L) {
             if (entry.type() == EntryType.COMMAND) {
                 model.beginEntry(EntryPayload.readTimestampMicros(entry.payload()));
                 EntryPayload.readSections(
                         entry.payload(),
-                        (buffer, offset, length, principal) -> applyCommands(new ByteReader(buffer, offset, length)));
+                        (buffer, offset, length, principal) ->
+                                applyCommands(new ByteReader(buffer, offset, length), skippedPositions));
             }
-            commits.add(new Commit(entry, replicaTerm, model.getPosition()));
+            commits.add(new Commit(entry, replicaTerm, model.getPosition(), skippedPositions));
             if (entry.index() % DURABILITY_CHECK_INTERVAL == 0) {
                 durability.checkCommit(entry);
             }
@@ -85,6 +91,10 @@ final class LogChecker {
                     + " applied term " + entry.term() + " up to position " + position + "; expected term "
                     + expected.entry().term() + ", the same payload and position " + expected.position());
         }
+        if (!expected.skippedPositions().equals(skippedPositions)) {
+            throw new AssertionError("state machine safety: replica " + replicaId + " skipped the positions "
+                    + skippedPositions + "; expected " + expected.skippedPositions());
+        }
     }
 
     void checkCheckpoint(CheckpointMetadata checkpoint) {
@@ -94,9 +104,14 @@ final class LogChecker {
         }
     }
 
-    private void applyCommands(ByteReader commands) {
+    private void applyCommands(ByteReader commands, Set<Long> skippedPositions) {
         while (commands.hasRemaining()) {
             Command command = Command.decode(commands);
+            if (skippedPositions.contains(model.getPosition() + 1)) {
+                model.skipCommand();
+                trace.printEvent(() -> "position " + model.getPosition() + ": skipped " + command);
+                continue;
+            }
             model.applyCommand(command);
             trace.countEvent(Counter.COMMAND_COMMITTED);
             trace.printEvent(() -> "position " + model.getPosition() + ": " + command);

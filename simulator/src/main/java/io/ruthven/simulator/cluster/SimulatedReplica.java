@@ -21,8 +21,10 @@ import io.ruthven.storage.log.LogReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -357,6 +359,12 @@ public final class SimulatedReplica {
 
     /** Watches one incarnation. */
     private final class Observer implements ReplicaListener {
+        private final Set<Long> skippedPositions = new HashSet<>();
+
+        @Override
+        public void onCommandSkipped(long position) {
+            skippedPositions.add(position);
+        }
 
         @Override
         public void onEntryApplied(LogEntry entry, long position) {
@@ -368,7 +376,9 @@ public final class SimulatedReplica {
                 cluster.getLogChecker().checkLearnedEntry(entry);
             }
             cluster.getLogChecker()
-                    .checkAppliedEntry(id, status == null ? entry.term() : status.term(), entry, position);
+                    .checkAppliedEntry(
+                            id, status == null ? entry.term() : status.term(), entry, position, skippedPositions);
+            skippedPositions.removeIf(skipped -> skipped <= position);
         }
 
         @Override

@@ -255,11 +255,6 @@ final class Book {
 
     void stageUnconverted(Booking cause, LocalDate date, LocalDate unitsDate, Row amounts) {
         requireRepresentable(amounts);
-        // The voters of a sharded cluster accept changes up to 2^52, which for cash is in units of 2^64.
-        Instrument instrument = requireInstrument(amounts.instrumentId());
-        require(!isSharded
-                || (countBits(amounts.quantity(), instrument.quantityScale()) <= 52
-                        && countBits(amounts.cash(), instrument.getCashScale()) <= 52 + 64));
         stagedChanges.add(new Change(position, cause, date, unitsDate, amounts));
     }
 

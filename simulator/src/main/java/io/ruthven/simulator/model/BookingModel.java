@@ -2,11 +2,9 @@ package io.ruthven.simulator.model;
 
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.CommandType;
-import io.ruthven.protocol.command.CorporateAction;
 import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
-import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import java.util.ArrayList;
@@ -55,8 +53,6 @@ final class BookingModel {
         try {
             for (Booking booking : bookings) {
                 Book.require(book.booked.put(booking.id(), new Book.Booked(book.position, booking)) == null);
-                Book.require(!(book.isSharded
-                        && (booking instanceof OpeningPosition || booking instanceof CorporateAction)));
                 booking.accept(rules);
             }
             rules.commit();

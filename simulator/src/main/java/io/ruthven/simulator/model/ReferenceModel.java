@@ -1,6 +1,7 @@
 package io.ruthven.simulator.model;
 
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.AdvanceLogTime;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Command;
@@ -77,6 +78,7 @@ public final class ReferenceModel {
     private final Set<Command> submittedCommands = new HashSet<>();
     private final Set<Command> repeatedCommands = new HashSet<>();
     private long position;
+    private long skippedCommandCount;
     private final Map<String, Long> entryCutsByMarks = new HashMap<>();
 
     private final NavigableMap<Long, Account> accountDefinitions = new TreeMap<>();
@@ -107,6 +109,10 @@ public final class ReferenceModel {
     /** Returns the position from which every past cut must be available. */
     public long getMaxOldestPosition() {
         return Math.max(deletedPosition, version1OldestPosition);
+    }
+
+    public long getSkippedCommandCount() {
+        return skippedCommandCount;
     }
 
     public int getVersion() {
@@ -185,6 +191,13 @@ public final class ReferenceModel {
     public void beginEntry(long leaderTimeMicros) {
         retention.beginEntry(leaderTimeMicros);
         entryCutsByMarks.clear();
+    }
+
+    /** Passes a position whose command has no effect and no result. */
+    public void skipCommand() {
+        book.position = ++position;
+        skippedCommandCount++;
+        retention.applyCommand(new AdvanceLogTime());
     }
 
     /** Applies the command at the next log position. */
@@ -394,14 +407,14 @@ public final class ReferenceModel {
     }
 
     private Result createOrShareCut(CreateCut cut) {
-        Long sharedPosition = entryCutsByMarks.get(cut.marksVersion());
+        Long sharedPosition = entryCutsByMarks.get(cut.formatVersion() + ":" + cut.marksVersion());
         if (sharedPosition != null) {
             cutsByRequestId.putIfAbsent(cut.requestId(), sharedPosition);
         }
         Result result =
                 createCut(cut.requestId(), cut.marksVersion().isEmpty() ? marks.getLiveVersion() : cut.marksVersion());
         if (result.status() == Status.APPLIED) {
-            entryCutsByMarks.put(cut.marksVersion(), position);
+            entryCutsByMarks.put(cut.formatVersion() + ":" + cut.marksVersion(), position);
         }
         return result;
     }

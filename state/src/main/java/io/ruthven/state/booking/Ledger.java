@@ -17,6 +17,7 @@ import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.command.UpdateAccount;
 import io.ruthven.protocol.history.EncodedChanges;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.rows.position.PositionStore;
@@ -30,6 +31,7 @@ import io.ruthven.state.booking.context.OverflowGuard;
 import io.ruthven.state.booking.context.PendingFilter;
 import io.ruthven.state.booking.context.RecentFills;
 import io.ruthven.state.booking.context.RejectionException;
+import io.ruthven.state.booking.context.RemoteRows;
 import io.ruthven.state.booking.context.SourceCounters;
 import io.ruthven.state.booking.fastpath.AmendmentFastPath;
 import io.ruthven.state.booking.fastpath.FillFastPath;
@@ -61,6 +63,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** The entry point for everything that changes positions, and for the reference data that bookings are checked against. */
 public final class Ledger {
@@ -240,20 +243,12 @@ public final class Ledger {
         version2Units.setConfiguredResults(results);
     }
 
-    /** Decides, applies and records a booking or a group. */
+    /** Decides, applies and records a booking or a group. After a {@link MissingRowException}, discard the recorder's buffer. */
     public Result applyBookings(Command command, String principal) {
-        if (catalogs.findShards() == null) {
-            return decideBookings(command, principal);
+        if (catalogs.findShards() != null) {
+            context.recorder().beginBuffering();
         }
-        context.recorder().beginBuffering();
-        try {
-            return decideBookings(command, principal);
-        } catch (MissingRowException e) {
-            Result result = Result.ofRejected(Reason.ROWS_ON_SHARD_SERVERS);
-            context.recorder().discardBuffer();
-            context.recorder().recordCommand(command, result, principal);
-            return result;
-        }
+        return decideBookings(command, principal);
     }
 
     private Result decideBookings(Command command, String principal) {
@@ -298,6 +293,19 @@ public final class Ledger {
         }
         context.defineInstrument(instrument);
         return Result.ofApplied(context.getPosition());
+    }
+
+    /** Returns the definition after {@code update}, or throws {@link MissingRowException}. */
+    public Account mergeAccount(UpdateAccount update) {
+        return update.mergeInto(
+                context.readsAccount(update)
+                        ? context.book().readAccount(update.account().id())
+                        : null);
+    }
+
+    /** Returns null while this replica holds the rows. */
+    public @Nullable RemoteRows findRemoteRows() {
+        return context.book().findRemoteRows();
     }
 
     public void putAccount(Account account) {
@@ -379,6 +387,7 @@ public final class Ledger {
         try {
             return Transaction.applyBookings(context, actions, bookings, principal);
         } catch (RejectionException e) {
+            context.book().getRowReader().requireReadRows();
             context.recorder().recordCommand(command, e.getResult(), principal, EncodedChanges.of(e.getNamedRows()));
             return e.getResult();
         }

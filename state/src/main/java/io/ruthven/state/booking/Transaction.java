@@ -99,7 +99,8 @@ final class Transaction implements Booking.Visitor {
         rejectIf(mayHaveRetiredRow(opening.accountId(), opening.instrumentId()), Reason.ROW_HAS_BALANCE);
         changes.addBooking(opening, List.of(change), epochDay - 1);
         if (!context.isVersion1()) {
-            commitActions.add(() -> context.book().raiseOpeningDate(opening.instrumentId(), epochDay));
+            commitActions.add(
+                    () -> context.book().raiseOpeningDate(opening.accountId(), opening.instrumentId(), epochDay));
         }
     }
 
@@ -116,8 +117,8 @@ final class Transaction implements Booking.Visitor {
             rejectIf(mayHaveRetiredRow(row.accountId(), row.instrumentId()), Reason.ROW_HAS_BALANCE);
         }
         changes.addOpeningBatch(rows);
-        commitActions.add(() ->
-                rows.deltas().forEach(row -> context.book().raiseOpeningDate(row.instrumentId(), epochDay)));
+        commitActions.add(() -> rows.deltas()
+                .forEach(row -> context.book().raiseBatchOpeningDate(row.accountId(), row.instrumentId(), epochDay)));
     }
 
     @Override
@@ -159,8 +160,8 @@ final class Transaction implements Booking.Visitor {
             negateChanges(reversal, original, originalId.getEpochDay() - 1);
             changes.markOpeningAsCleared(originalId.getEpochDay());
             for (RowChange row : original.changes()) {
-                commitActions.add(() -> context.positions()
-                        .clearOpening(row.accountId(), row.instrumentId(), originalId.getEpochDay()));
+                commitActions.add(() ->
+                        context.book().clearOpening(row.accountId(), row.instrumentId(), originalId.getEpochDay()));
             }
         } else {
             negateChanges(reversal, original, originalId.getEpochDay());

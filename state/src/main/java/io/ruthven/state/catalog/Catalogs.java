@@ -6,6 +6,7 @@ import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.Feature;
+import io.ruthven.protocol.command.StartSharding;
 import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.state.client.ClientCatalog;
 import io.ruthven.state.history.HistorySegment;
@@ -104,8 +105,8 @@ public final class Catalogs {
         return shards;
     }
 
-    public void startSharding(int sliceCount) {
-        shards = new ShardCatalog(sliceCount);
+    public void startSharding(StartSharding start) {
+        shards = new ShardCatalog(start);
     }
 
     /** Adds a cut at the current position. */

@@ -6,6 +6,7 @@ import io.ruthven.protocol.command.AssignCopy;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.RegisterShard;
 import io.ruthven.protocol.command.RemoveCopy;
+import io.ruthven.protocol.command.StartSharding;
 import io.ruthven.protocol.feed.ChangeDigests;
 import io.ruthven.protocol.slice.SliceMap;
 import io.ruthven.rows.collection.PersistentMap;
@@ -21,21 +22,21 @@ import org.jspecify.annotations.Nullable;
 public final class ShardCatalog {
     private SliceMap map;
     private SliceDurability durability;
-    private final SliceAllowances allowances;
+    private final RowCatalog rows;
     private final HighestKeys highestKeys = new HighestKeys();
     private final ChangeDigests changeDigests = new ChangeDigests();
     private PersistentMap<Integer, RegisterShard> registrations = new PersistentMap<>();
     private PersistentMap<Long, CutReports> unconfirmedCuts = new PersistentMap<>();
     private RetiredIds instrumentsWithRows = RetiredIds.EMPTY;
 
-    ShardCatalog(int sliceCount) {
-        this(new SliceMap(Collections.nCopies(sliceCount, List.of())), new SliceAllowances(sliceCount));
+    ShardCatalog(StartSharding start) {
+        this(new SliceMap(Collections.nCopies(start.sliceCount(), List.of())), new RowCatalog(start));
     }
 
-    private ShardCatalog(SliceMap map, SliceAllowances allowances) {
+    private ShardCatalog(SliceMap map, RowCatalog rows) {
         this.map = map;
         durability = new SliceDurability(map.getSliceCount());
-        this.allowances = allowances;
+        this.rows = rows;
     }
 
     public SliceMap getMap() {
@@ -90,8 +91,8 @@ public final class ShardCatalog {
         unconfirmedCuts.values().forEach(reports -> putReports(reports.withoutShard(registration.shardId())));
     }
 
-    public SliceAllowances getAllowances() {
-        return allowances;
+    public RowCatalog getRows() {
+        return rows;
     }
 
     public ChangeDigests getChangeDigests() {
@@ -131,7 +132,7 @@ public final class ShardCatalog {
     }
 
     ShardCatalog copy() {
-        ShardCatalog copy = new ShardCatalog(map, allowances.copy());
+        ShardCatalog copy = new ShardCatalog(map, rows.copy());
         copy.changeDigests.copyFrom(changeDigests);
         copy.highestKeys.copyFrom(highestKeys);
         copy.durability = durability.copy();
@@ -143,8 +144,8 @@ public final class ShardCatalog {
 
     void encode(ByteWriter writer) {
         map.encode(writer);
+        rows.encode(writer);
         durability.encode(writer);
-        allowances.encode(writer);
         highestKeys.encode(writer);
         changeDigests.encode(writer);
         writer.writeList(registrations.values(), RegisterShard::encodeBody);
@@ -154,9 +155,8 @@ public final class ShardCatalog {
 
     static ShardCatalog decode(ByteReader reader) {
         SliceMap map = SliceMap.decode(reader);
-        ShardCatalog catalog = new ShardCatalog(map, new SliceAllowances(map.getSliceCount()));
+        ShardCatalog catalog = new ShardCatalog(map, RowCatalog.decode(reader, map.getSliceCount()));
         catalog.durability = SliceDurability.decode(reader, map.getSliceCount());
-        catalog.allowances.decode(reader);
         catalog.highestKeys.decode(reader);
         catalog.changeDigests.copyFrom(ChangeDigests.decode(reader));
         reader.readList(input -> (RegisterShard) CommandType.REGISTER_SHARD.decodeBody(input))

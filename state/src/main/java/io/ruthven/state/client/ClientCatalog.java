@@ -4,6 +4,7 @@ import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
@@ -32,6 +33,7 @@ public final class ClientCatalog {
     private final ClientTable<ClientRecord> clients =
             new ClientTable<>(ClientRecord::new, ACTIVITY_ORDER, this::addTombstone);
     private final Tombstones tombstones = new Tombstones();
+    private final DeferredClients deferred = new DeferredClients();
     private final IntSupplier version;
     private final SequenceRange entryRanges = new SequenceRange();
     private int additionCount;
@@ -46,8 +48,12 @@ public final class ClientCatalog {
         if (additionCount >= ADDITIONS_PER_LIMIT_CHECK) {
             enforceLimit();
         }
+        deferred.beginEntry();
         entryRanges.wrap(payload, offset, position);
         while (entryRanges.advance()) {
+            if (deferred.getFirstSkippedPosition(entryRanges.clientId) == 0) {
+                continue;
+            }
             ClientRecord client = clients.find(entryRanges.clientId);
             if (client == null) {
                 client = ClientRecord.fromTombstone(tombstones.removeTombstone(entryRanges.clientId));
@@ -59,6 +65,58 @@ public final class ClientCatalog {
             } while (entryRanges.isContinued() && entryRanges.advance());
         }
         entryRanges.wrap(payload, offset, position);
+        if (!deferred.isEmpty()) {
+            deferDependentClients();
+        }
+    }
+
+    public DeferredClients getDeferred() {
+        return deferred;
+    }
+
+    /** Returns whether the client of the command at {@code position} of the current entry is deferred. */
+    public boolean isSkipped(long position) {
+        return position >= deferred.getFirstSkippedPosition(findClientId(position));
+    }
+
+    /** Defers the client of the command at {@code position} of the current entry, from that command on. */
+    public void deferClientAt(long position) {
+        deferClient(findClientId(position), position);
+        deferDependentClients();
+    }
+
+    private long findClientId(long position) {
+        return entryRanges.seekPosition(position) ? entryRanges.clientId : DeferredClients.ANONYMOUS_CLIENT_ID;
+    }
+
+    /** No entry with commands of clients resumes one, so its later dependencies can be decided at once. */
+    private void deferDependentClients() {
+        for (SequenceRange.Dependency dependency : entryRanges.listDependencies()) {
+            if (deferred.getFirstSkippedPosition(dependency.originalClientId()) < dependency.position()) {
+                deferClient(dependency.clientId(), dependency.position());
+            }
+        }
+    }
+
+    /** Leaves the client's record as if its commands from {@code position} on were not in the log. */
+    private void deferClient(long clientId, long position) {
+        if (position >= deferred.getFirstSkippedPosition(clientId)) {
+            return;
+        }
+        deferred.deferClient(clientId, position);
+        long endSequence = 0;
+        boolean hasRange = false;
+        for (SequenceRange range = entryRanges.openCursor(); range.advance(); ) {
+            hasRange |= range.clientId == clientId;
+            if (range.clientId == clientId && range.firstPosition < position) {
+                long decidedCount = Math.min(range.commandCount, position - range.firstPosition);
+                endSequence = Math.max(endSequence, range.firstSequence + decidedCount);
+            }
+        }
+        ClientRecord client = clients.find(clientId);
+        if (client != null && hasRange) {
+            client.discardCommandsFrom(endSequence);
+        }
     }
 
     /** Records the result at {@code position} of the current entry, unless the booking's identity determines it. */
@@ -104,6 +162,7 @@ public final class ClientCatalog {
     public void copyTo(ClientCatalog target) {
         target.additionCount = additionCount;
         tombstones.copyTo(target.tombstones);
+        deferred.copyTo(target.deferred);
         clients.forEach((client, clientId) -> target.clients.add(clientId, client.copy()));
     }
 
@@ -112,6 +171,9 @@ public final class ClientCatalog {
         clients.forEach((client, clientId) -> client.encode(writer.writeLong(clientId), version.getAsInt()));
         if (version.getAsInt() >= 3) {
             tombstones.encode(writer);
+        }
+        if (Feature.SHARD_SERVERS.isActiveIn(version.getAsInt())) {
+            deferred.encode(writer);
         }
     }
 
@@ -123,6 +185,9 @@ public final class ClientCatalog {
         }
         if (version.getAsInt() >= 3) {
             tombstones.decode(reader);
+        }
+        if (Feature.SHARD_SERVERS.isActiveIn(version.getAsInt())) {
+            deferred.decode(reader);
         }
     }
 

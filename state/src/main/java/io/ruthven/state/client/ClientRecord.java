@@ -35,6 +35,8 @@ final class ClientRecord {
     private long firstRetainedSequence;
     private long nextSequence;
     private long lastPosition;
+    /** The {@link #nextSequence} before the client's latest log entry. A checkpoint ends its entry, and so omits it. */
+    private long entryStartSequence;
 
     /** See {@link Tombstones.Tombstone}. Always 0 before version 3. */
     private int endEpochDay;
@@ -54,6 +56,7 @@ final class ClientRecord {
     /** Returns whether commands were skipped. The leader answered those without logging them. */
     boolean recordCommands(SequenceRange logged) {
 
+        entryStartSequence = lastPosition < logged.entryPosition ? nextSequence : entryStartSequence;
         long firstSkipped = Math.max(nextSequence, firstRetainedSequence);
         boolean hasSkipped = firstSkipped < logged.firstSequence;
         if (hasSkipped) {
@@ -62,6 +65,12 @@ final class ClientRecord {
         nextSequence = Math.max(nextSequence, logged.firstSequence + logged.commandCount);
         lastPosition = logged.firstPosition;
         return hasSkipped;
+    }
+
+    /** Takes back what the current log entry has recorded from {@code sequence} on, because those commands are deferred. */
+    void discardCommandsFrom(long sequence) {
+        nextSequence = Math.max(entryStartSequence, sequence);
+        skipped.discardRangesFrom(nextSequence);
     }
 
     void recordResult(long sequence, Result result) {

@@ -48,6 +48,13 @@ final class SkippedRanges {
         }
     }
 
+    /** Removes the ranges that start at or after {@code sequence}. */
+    void discardRangesFrom(long sequence) {
+        while (head < tail && bounds[tail - 2] >= sequence) {
+            tail -= 2;
+        }
+    }
+
     /** Replaces all ranges by one that spans them. */
     void mergeRanges() {
         if (head < tail) {

@@ -8,6 +8,7 @@ import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.runtime.Clock;
 import io.ruthven.server.sequencer.apply.Applier;
 import io.ruthven.server.sequencer.apply.ReadBarriers;
+import io.ruthven.server.watch.WatchCoordinator;
 import io.ruthven.state.StateMachine;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -46,6 +47,9 @@ public final class Admission {
     private final ReadBarriers barriers;
     private final Proposals proposals;
     private final AttemptFence fence;
+    private final Deferrals deferrals;
+    private final WatchCoordinator watches;
+    private final RowPrefetcher prefetcher;
     private final CutBatcher cutBatcher = new CutBatcher();
     private final Function<SubmittedBatch, @Nullable Failure> resourceCheck;
     private final int maxEndOfDayPartCount;
@@ -57,6 +61,8 @@ public final class Admission {
     private long submissionCount;
     private boolean hasStartedCheck;
     private boolean hasCapacityForData;
+    private boolean leadsShardedCluster;
+    private long nowNs;
 
     public Admission(
             ReplicatedLog raft,
@@ -72,6 +78,9 @@ public final class Admission {
         this.proposals = proposals;
         this.fence = new AttemptFence(raft, proposals);
         this.resourceCheck = resourceCheck;
+        deferrals = proposals.getDeferrals();
+        watches = new WatchCoordinator(raft, applier);
+        prefetcher = new RowPrefetcher(applier, watches);
     }
 
     public SubmissionCodec addCodec(
@@ -105,7 +114,10 @@ public final class Admission {
     public boolean admitBatches(long nowNs) {
         cutBatcher.releaseIfDue(nowNs, activeQueues);
         updateResolvers();
-        hasStartedCheck = false;
+        this.nowNs = nowNs;
+        leadsShardedCluster = watches.poll(nowNs);
+        proposals.setLogsDependencies(leadsShardedCluster);
+        hasStartedCheck = leadsShardedCluster && deferrals.resumeClients(applier, nowNs, activeQueues::add);
         hasCapacityForData = !activeQueues.isEmpty() && applier.hasCapacityForData();
         int byteCount = 0;
         for (int turn = activeQueues.size(); turn > 0 && byteCount < MAX_BYTES_PER_POLL; turn--) {
@@ -114,6 +126,9 @@ public final class Admission {
             if (!queue.isEmpty()) {
                 activeQueues.add(queue);
             }
+        }
+        if (leadsShardedCluster) {
+            watches.proposeCommands();
         }
         return byteCount > 0 || hasStartedCheck;
     }
@@ -182,6 +197,10 @@ public final class Admission {
     }
 
     private boolean tryAdmitBatch(SubmissionQueue queue, SubmittedBatch batch) {
+        if (deferrals.isDeferred(batch.getSubmission().getClientId())) {
+            queue.recordHold();
+            return false;
+        }
         if (!applier.isReadyToLead()
                 || !proposals.hasCapacityFor(batch)
                 || (batch.addsData() && !hasCapacityForData)
@@ -192,8 +211,13 @@ public final class Admission {
                 || !checkRepeats(queue, batch)) {
             return false;
         }
-        if (batch.getSubmission().hasAmendedCopy(batch.getStartIndex())) {
+        if (batch.getSubmission().hasAmendedCopy(batch.getStartIndex())
+                || (leadsShardedCluster
+                        && batch.getSubmission().hasSkippedOriginal(batch.getStartIndex(), deferrals))) {
             hasStartedCheck |= queue.tryRestoreCopies(applier.getState());
+            return false;
+        }
+        if (leadsShardedCluster && !checkRows(queue, batch)) {
             return false;
         }
         batch.classifyReversal();
@@ -209,11 +233,22 @@ public final class Admission {
         lastSubmitterBytes = batch.length + (queue == lastSubmitter ? lastSubmitterBytes : 0);
         lastSubmitter = queue;
         fence.recordAdmission(batch);
+        queue.lastEntryNumber = proposals.getEntryNumberFor(batch);
+        queue.serialBatchCount = Math.max(0, queue.serialBatchCount - 1);
         proposals.addBatch(batch, applier.getState().estimateAttachmentCount(batch.commands));
         if (queue.earlyResults.hasDiscardedResult()) {
             applier.preloadRetries(batch.commands);
         }
         return true;
+    }
+
+    private boolean checkRows(SubmissionQueue queue, SubmittedBatch batch) {
+        prefetcher.consumeReports(batch);
+        if (!prefetcher.checkRows(queue, batch, nowNs)) {
+            queue.recordHold();
+            return false;
+        }
+        return queue.serialBatchCount == 0 || proposals.areDecidedBefore(queue.lastEntryNumber + 1);
     }
 
     /** Returns true if this log is known to contain the client's watermark; otherwise starts to find out. */

@@ -51,6 +51,7 @@ public final class Proposals implements ProposedEntries {
     private final CopyTable copyTable = new CopyTable();
     private final RecentAmendments amendments = new RecentAmendments();
     private final ResendTracker resends = new ResendTracker();
+    private final Deferrals deferrals;
     private Proposal open = new Proposal(new ArrayList<>());
     private long openEntryNumber;
     private long committedEntryNumber;
@@ -63,6 +64,7 @@ public final class Proposals implements ProposedEntries {
     private boolean hasUndecidedCut;
     private boolean hasUndecidedCheckpoint;
     private boolean isCutSharingEnabled;
+    private boolean logsDependencies;
 
     public Proposals(
             ReplicatedLog raft,
@@ -75,6 +77,7 @@ public final class Proposals implements ProposedEntries {
         this.logTimeMicros = logTimeMicros;
         this.listener = listener;
         this.pipelineIntervalNs = pipelineIntervalNs;
+        deferrals = new Deferrals(raft, this);
     }
 
     /** Returns a number that identifies the entry which {@link #addBatch} extends. */
@@ -84,6 +87,20 @@ public final class Proposals implements ProposedEntries {
 
     public ResendTracker getResends() {
         return resends;
+    }
+
+    /** Returns whether every batch in an entry with a lower number is decided or abandoned. */
+    boolean areDecidedBefore(long entryNumber) {
+        return (outstanding.isEmpty() ? openEntryNumber : outstanding.element().entryNumber) >= entryNumber;
+    }
+
+    Deferrals getDeferrals() {
+        return deferrals;
+    }
+
+    /** Only the voters of a sharded cluster defer clients, and only they can decode a dependency. */
+    void setLogsDependencies(boolean isEnabled) {
+        logsDependencies = isEnabled;
     }
 
     CopyTable getCopyTable() {
@@ -131,10 +148,15 @@ public final class Proposals implements ProposedEntries {
 
     /** Proposes contents of a marks version, after the admitted commands whose version they may displace. */
     void proposeRestoredMarks(byte[] entry) {
+        restoredMarksIndex = proposeAfterOpenEntry(entry);
+    }
+
+    /** Returns the index of {@code entry}, which follows every admitted command. */
+    long proposeAfterOpenEntry(byte[] entry) {
         if (!open.batches.isEmpty()) {
             proposeOpenEntry();
         }
-        restoredMarksIndex = raft.propose(entry);
+        return raft.propose(entry);
     }
 
     public void setCutSharingEnabled(boolean isEnabled) {
@@ -169,6 +191,9 @@ public final class Proposals implements ProposedEntries {
         ByteWriter entry = payload.openSection(batch.getLoggedPrincipal());
         int start = entry.getLength();
         batch.commands.copyLoggedCommands(entry);
+        if (logsDependencies && batch.getStartIndex() == 0) {
+            open.byteCount += submission.encodeDependencies(payload.getSequenceRanges(), open.commandCount);
+        }
         open.commandCount += batch.encodeSequenceRanges(payload.getSequenceRanges(), open.commandCount);
         open.batches.add(batch);
         batch.recordAdmission(copyTable);
@@ -203,10 +228,7 @@ public final class Proposals implements ProposedEntries {
 
     /** Proposes a new version. Admission pauses until it applies, so a batch applies under the version that admitted it. */
     long proposeUpgrade(byte[] upgrade) {
-        if (!open.batches.isEmpty()) {
-            proposeOpenEntry();
-        }
-        upgradeIndex = raft.propose(upgrade);
+        upgradeIndex = proposeAfterOpenEntry(upgrade);
         return upgradeIndex;
     }
 
@@ -263,17 +285,26 @@ public final class Proposals implements ProposedEntries {
                 countEntryStart(batch, -1);
                 undecidedUnloadCount -= batch.mayUnloadMarks() ? 1 : 0;
                 batch.getSubmission().getQueue().earlyResults.recordDecision(proposal.entryNumber, applied.position());
-                batch.recordResends(resends, applied.position());
-                batch.complete(applied, nowNs, listener);
+                batch.recordDecision(applied.position());
+                if (!deferrals.tryAddBatch(batch)) {
+                    completeBatch(batch, applied, nowNs);
+                }
             }
             proposal.batches.clear();
             spareLists.push(proposal.batches);
         }
     }
 
+    void completeBatch(SubmittedBatch batch, Watermark applied, long nowNs) {
+        batch.recordResends(resends, applied.position());
+        batch.complete(applied, nowNs, listener);
+    }
+
     @Override
     public void failAll(Failure failure) {
+        deferrals.failAll(failure);
         outstanding.add(open);
+        outstanding.forEach(proposal -> proposal.batches.forEach(batch -> batch.rows.releaseLease()));
         outstanding.forEach(proposal ->
                 proposal.batches.forEach(batch -> batch.getSubmission().fail(failure)));
         outstanding.clear();

@@ -6,6 +6,8 @@ import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.SubmitHeader;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.server.copy.CopyList;
+import io.ruthven.state.client.DeferredClients;
+import io.ruthven.state.client.SequenceRange;
 import io.ruthven.state.prepare.BatchParser;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,6 +84,11 @@ final class Submission {
         return getPipeline().queue;
     }
 
+    /** Returns the ID under which the state machine defers this submission. */
+    long getClientId() {
+        return request.getSequence().isPresent() ? boundClientId : DeferredClients.ANONYMOUS_CLIENT_ID;
+    }
+
     /** A submission of only copies has one empty batch. */
     boolean isPrepared() {
         return !batches.isEmpty() && !unpreparedCommands.hasRemaining();
@@ -97,6 +104,28 @@ final class Submission {
                 && codec.copyFilter.getTable().hasAmendedOriginal(copies, countAdmittedCopies(admittedCount));
     }
 
+    /** Returns whether the first batch must not leave out its copies, because their originals may never apply. */
+    boolean hasSkippedOriginal(int admittedCount, Deferrals deferrals) {
+        return admittedCount == 0 && copies.getCount() > 0 && copies.hasSkippedOriginal(deferrals::isDeferred);
+    }
+
+    /** Makes a deferral of the client of an undecided original skip this submission too. Returns the bytes written. */
+    int encodeDependencies(ByteWriter ranges, int entryIndex) {
+        int start = ranges.getLength();
+        if (copies.getCount() > 0) {
+            copies.forEachUndecidedClient(originalClientId -> {
+                if (originalClientId != getClientId()) {
+                    SequenceRange.encodeDependency(ranges, getClientId(), originalClientId, entryIndex);
+                }
+            });
+        }
+        return ranges.getLength() - start;
+    }
+
+    void releaseRows() {
+        batches.forEach(batch -> batch.rows.releaseLease());
+    }
+
     private int countAdmittedCopies(int admittedCount) {
         return copies.countCopiesBefore(admittedCount - 1, 0);
     }
@@ -106,12 +135,18 @@ final class Submission {
      * ordinary commands. Runs on the sequencer.
      */
     void restoreCopies(int batchIndex) {
+        parseAgain(batchIndex, batches.get(batchIndex).getStartIndex());
+    }
+
+    /** Does {@link #restoreCopies}, given that the earlier batches have {@code retainedCount} commands. */
+    void parseAgain(int batchIndex, int retainedCount) {
         List<SubmittedBatch> replaced = batches.subList(batchIndex, batches.size());
-        preparedCount = replaced.get(0).getStartIndex();
+        preparedCount = retainedCount;
         replaced.forEach(SubmittedBatch::recordRefusal);
         replaced.clear();
         copies.truncateCopies(countAdmittedCopies(preparedCount));
-        unpreparedCommands.wrap(unfilteredCommands.getArray(), 0, unfilteredCommands.getLength());
+        ByteWriter allCommands = unfilteredCommands.getLength() > 0 ? unfilteredCommands : commands;
+        unpreparedCommands.wrap(allCommands.getArray(), 0, allCommands.getLength());
         for (int index = 0; index < preparedCount + copies.getCount(); index++) {
             unpreparedCommands.skip(unpreparedCommands.readVarInt(unpreparedCommands.getRemaining()));
         }

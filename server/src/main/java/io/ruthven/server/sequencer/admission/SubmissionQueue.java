@@ -5,10 +5,14 @@ import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.state.StateMachine;
 import java.util.ArrayDeque;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One connection's commands that wait for {@link Admission}, in order. Only the sequencer changes it. */
 final class SubmissionQueue {
+    static final int PREDICTED_BATCH_COUNT = 256;
+    private static final int SERIAL_BATCH_COUNT = 4;
+
     final String principal;
     final CommandPermissions permissions;
     final EarlyResultGuard earlyResults = new EarlyResultGuard();
@@ -24,6 +28,13 @@ final class SubmissionQueue {
     /** For how long no batch has left this queue, while it was active. */
     long waitNs;
 
+    /** For how many more batches {@link RowPrefetcher} examines trades too. */
+    int predictedBatchCount;
+    /** How many more batches wait until their predecessor is decided, so that repeated deferrals log little twice. */
+    int serialBatchCount;
+    /** The entry of the last admitted batch. */
+    long lastEntryNumber = -1;
+
     /** The batches that have started to look for repeats. They precede {@link #uncheckedBatches}. */
     private final ArrayDeque<SubmittedBatch> startedBatches = new ArrayDeque<>();
 
@@ -32,6 +43,7 @@ final class SubmissionQueue {
     private final ArrayDeque<Submission> waitingSubmissions = new ArrayDeque<>();
 
     private int startedBytes;
+    private boolean mayHavePublishedFills;
     private long quotaEntryNumber;
     private int quotaUsedBytes;
     private long refusedAttempt = -1;
@@ -69,6 +81,26 @@ final class SubmissionQueue {
 
     void addSubmission(Submission submission) {
         waitingSubmissions.add(submission);
+        mayHavePublishedFills = true;
+    }
+
+    /** Reports a wait for rows. It is no sign of a blocked leader, and the copies of other connections must not share it. */
+    void recordHold() {
+        waitNs = 0;
+        if (mayHavePublishedFills) {
+            mayHavePublishedFills = false;
+            Stream.concat(streamBatches(), waitingSubmissions.stream().flatMap(waiting -> waiting.batches.stream()))
+                    .forEach(SubmittedBatch::unpublishFills);
+        }
+    }
+
+    void recordDeferral() {
+        predictedBatchCount = PREDICTED_BATCH_COUNT;
+        serialBatchCount = SERIAL_BATCH_COUNT;
+    }
+
+    Stream<SubmittedBatch> streamBatches() {
+        return Stream.concat(startedBatches.stream(), uncheckedBatches.stream());
     }
 
     /** Queues the batches of the leading submissions that wait for no original. */
@@ -90,22 +122,39 @@ final class SubmissionQueue {
      * while a lookup still reads an old batch, whose buffer is reused once the submission is answered.
      */
     boolean tryRestoreCopies(StateMachine state) {
-        Submission submission = getFirstBatch().getSubmission();
-        if (!startedBatches.stream().allMatch(SubmittedBatch::hasCheckedRepeats)) {
+        if (!areLookupsDone()) {
             return false;
         }
-        int batchIndex = submission.batches.indexOf(getFirstBatch());
-        for (int index = batchIndex; index < submission.batches.size(); index++) {
-            removeFirstBatch();
+        requeueCommands(getFirstBatch(), 0, state);
+        return true;
+    }
+
+    boolean areLookupsDone() {
+        return startedBatches.stream().allMatch(SubmittedBatch::hasCheckedRepeats);
+    }
+
+    /**
+     * Keeps {@code retainedCount} commands in {@code first}, and puts the rest of its submission at the head of this queue,
+     * copies included. Requires {@link #areLookupsDone}.
+     */
+    void requeueCommands(SubmittedBatch first, int retainedCount, StateMachine state) {
+        Submission submission = first.getSubmission();
+        startedBatches.removeIf(batch -> batch.getSubmission().equals(submission));
+        uncheckedBatches.removeIf(batch -> batch.getSubmission().equals(submission));
+        startedBytes = startedBatches.stream().mapToInt(batch -> batch.length).sum();
+        watermarkChecked = false;
+        waitNs = 0;
+        int batchIndex = submission.batches.indexOf(first) + (retainedCount > 0 ? 1 : 0);
+        while (retainedCount > 0 && first.commands.getCommandCount() > retainedCount) {
+            first.commands.removeLastCommand();
         }
-        submission.restoreCopies(batchIndex);
+        submission.parseAgain(batchIndex, first.getStartIndex() + retainedCount);
         for (int index = submission.batches.size() - 1; index >= batchIndex; index--) {
             SubmittedBatch batch = submission.batches.get(index);
             startedBatches.addFirst(batch);
             startedBytes += batch.length;
             batch.checkRepeats(state);
         }
-        return true;
     }
 
     boolean hasBatch() {

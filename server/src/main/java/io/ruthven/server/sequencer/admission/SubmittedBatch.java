@@ -55,6 +55,7 @@ public final class SubmittedBatch {
 
     public final PreparedBatch commands = new PreparedBatch();
 
+    final BatchRows rows = new BatchRows();
     /** Returns the batch from a reader thread to its session loop. */
     final Runnable onLookupDone;
 
@@ -156,6 +157,7 @@ public final class SubmittedBatch {
 
     void clear() {
         commands.clear();
+        rows.clear();
         submission = null;
         published = null;
         firstPosition = 0;
@@ -193,18 +195,26 @@ public final class SubmittedBatch {
             awaitingCopyTable = copyTable;
             copyTable.admitBackOfficeBatch();
         }
-        if (published != null && copyTable.hasBackOfficeBookingAfter(getSubmission().lookupPosition)) {
+        if (copyTable.hasBackOfficeBookingAfter(getSubmission().lookupPosition)) {
             // A copy cannot inherit a rejection, so the log must decide it.
-            published.markRefused();
-            published = null;
+            unpublishFills();
+        } else if (published != null) {
+            published.setClientId(getSubmission().getClientId());
         }
         copyTable.admitBatch(commands, published);
     }
 
-    void recordRefusal() {
+    /** Makes the copies of this batch's fills ordinary commands, unless they are already admitted. */
+    void unpublishFills() {
         if (published != null) {
             published.markRefused();
+            published = null;
         }
+    }
+
+    void recordRefusal() {
+        unpublishFills();
+        rows.releaseLease();
     }
 
     void failSubmission(Failure failure) {
@@ -215,9 +225,16 @@ public final class SubmittedBatch {
     void applyCommands(StateMachine state) {
         firstPosition = state.getPosition() + 1;
         state.applyBatch(commands, getLoggedPrincipal());
-        if (published != null) {
+        if (!state.getClients().getDeferred().isEmpty()) {
+            rows.recordSkippedCommands(commands, getSubmission().getClientId(), firstPosition, state);
+        }
+        if (published != null && !rows.isSkipped()) {
             published.recordResults(commands, firstPosition, state);
         }
+    }
+
+    boolean hasApplied() {
+        return firstPosition != 0;
     }
 
     private void recordType(CommandType type) {
@@ -472,10 +489,18 @@ public final class SubmittedBatch {
         resends.recordDuplicates(commands, previousPosition);
     }
 
+    /** Reports that the entry of the batch is decided at or below {@code position}, even if it has skipped commands. */
+    void recordDecision(long position) {
+        if (awaitingCopyTable != null) {
+            awaitingCopyTable.completeBackOfficeBatch(position);
+        }
+    }
+
     /** Reports the batch as decided, which answers its submission if it is the last. */
     void complete(Watermark applied, long nowNs, ReplicaListener listener) {
-        if (awaitingCopyTable != null) {
-            awaitingCopyTable.completeBackOfficeBatch(applied.position());
+        rows.releaseLease();
+        if (published != null) {
+            published.markDecided();
         }
         int batchEligibleCount = commands.getCommandCount();
         for (int index = commands.findSingleApplyCommand(0);

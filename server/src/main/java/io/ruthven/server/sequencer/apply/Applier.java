@@ -82,6 +82,7 @@ public final class Applier {
     public void installState(LoadedState state) {
         loaded = state;
         preparer = new EntryPreparer(preparation, state.stateMachine());
+        state.stateMachine().getWatches().setSkipListener(listener::onCommandSkipped);
         appliedTerm = state.metadata().term();
         updateWatermark();
         listener.onCheckpointLoaded(state.metadata());

@@ -12,6 +12,9 @@ public interface ReplicaListener {
     /** {@code position} is that of the last command in or before {@code entry}. */
     default void onEntryApplied(LogEntry entry, long position) {}
 
+    /** The command at {@code position} has no result, because its client waits for rows. Precedes {@link #onEntryApplied}. */
+    default void onCommandSkipped(long position) {}
+
     default void onCheckpointLoaded(CheckpointMetadata checkpoint) {}
 
     default void onStatusChanged(RaftStatus status, String description) {}

@@ -186,7 +186,7 @@ public final class ActionRules {
             RowChange noChange =
                     new RowChange(opening.accountId(), opening.instrumentId(), BigDecimal.ZERO, BigDecimal.ZERO);
             context.book().addDelta(context.convertToDelta(noChange, opening));
-            context.book().raiseOpeningDate(opening.instrumentId(), epochDay);
+            context.book().raiseOpeningDate(opening.accountId(), opening.instrumentId(), epochDay);
         }
     }
 

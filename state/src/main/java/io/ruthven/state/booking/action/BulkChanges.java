@@ -95,6 +95,7 @@ public final class BulkChanges {
             deltasByInstrument.values().forEach(deltas -> allDeltas.addAll(deltas.toList()));
             context.book().checkOverflow(allDeltas);
         }
+        context.book().getRowReader().requireReadRows();
         if (generatedInstrument != null) {
             context.defineInstrument(generatedInstrument);
             context.recorder().recordCommand(new PutInstrument(generatedInstrument), result, principal);

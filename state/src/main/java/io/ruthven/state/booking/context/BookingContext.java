@@ -11,6 +11,7 @@ import io.ruthven.protocol.command.OpeningBooking;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.RebookedIds;
 import io.ruthven.protocol.command.Split;
+import io.ruthven.protocol.command.UpdateAccount;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.rows.collection.KeyIndexer;
 import io.ruthven.rows.position.PositionStore;
@@ -127,6 +128,12 @@ public record BookingContext(
         return book.getInstruments().getUnits(index);
     }
 
+    /** Returns whether the result of {@code update} depends on a current definition. */
+    public boolean readsAccount(UpdateAccount update) {
+        return book.hasAccount(update.account().id())
+                && update.statedFields().size() < UpdateAccount.Field.values().length;
+    }
+
     public void requireAccount(int accountId) {
         RejectionException.rejectIf(!book.hasAccount(accountId), Reason.UNKNOWN_ACCOUNT);
     }
@@ -213,7 +220,7 @@ public record BookingContext(
     /** Rejects a change of a row whose opening position already includes {@code epochDay}. */
     public void rejectIfOpenedAfter(int accountId, int instrumentId, int epochDay) {
         RejectionException.rejectIf(
-                book.mayPrecedeOpening(instrumentId, epochDay)
+                book.mayPrecedeOpening(accountId, instrumentId, epochDay)
                         && RowDates.opensAfter(book.findFirstTradeDate(accountId, instrumentId), epochDay),
                 Reason.ROW_HAS_BALANCE);
     }

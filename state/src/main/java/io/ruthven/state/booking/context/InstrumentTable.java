@@ -86,13 +86,15 @@ public final class InstrumentTable implements InstrumentView {
         return generation;
     }
 
-    /** Records that an opening position or a split of the instrument has this date. */
-    void raiseBoundaryDate(int index, int epochDay) {
+    /** Records that an opening position or a split of the instrument has this date. Returns whether that is the latest. */
+    boolean raiseBoundaryDate(int index, int epochDay) {
         long scales = getField(index, SCALES);
-        if (epochDay > scales >>> BOUNDARY_SHIFT) {
+        boolean isLatest = epochDay > scales >>> BOUNDARY_SHIFT;
+        if (isLatest) {
             setField(index, SCALES, (long) epochDay << BOUNDARY_SHIFT | (int) scales);
             maxBoundaryEpochDay = Math.max(maxBoundaryEpochDay, epochDay);
         }
+        return isLatest;
     }
 
     /** Returns false if no opening position or split of the instrument is dated after {@code epochDay}. */

@@ -14,14 +14,15 @@ import io.ruthven.state.catalog.BucketDigests;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.ReferenceCatalog;
 import io.ruthven.state.catalog.ShardCatalog;
-import io.ruthven.state.catalog.SliceAllowances;
 import io.ruthven.state.prepare.FillEffects;
 import io.ruthven.state.prepare.FillList;
 import io.ruthven.state.prepare.PreparedChange;
 import io.ruthven.state.prepare.ReferenceView;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * and cash of any row, and reads a row only when a bound could overflow. A bound selects the method of the check, never
  * its outcome, so replicas may hold different bounds: a restore recomputes them from the rows.
  *
- * <p>If shard servers hold the rows, {@link SliceAllowances} replace the bounds, and nothing is stored. Either way every
+ * <p>If shard servers hold the rows, {@link RemoteRows} replaces the bounds and the table. Either way every
  * change of a row's amounts passes through here, and is added to the {@link BucketDigests}.
  */
 public final class OverflowGuard {
@@ -38,7 +39,8 @@ public final class OverflowGuard {
 
     private final PositionStore positions;
     private final BucketDigests digests;
-    private final @Nullable ShardCatalog shards;
+    private final ReferenceCatalog referenceCatalog;
+    private final @Nullable RemoteRows remote;
     private final RowReader rowReader;
     private final KeyIndexer accountIds;
     private final InstrumentTable instruments;
@@ -52,8 +54,10 @@ public final class OverflowGuard {
     public OverflowGuard(PositionStore positions, Catalogs catalogs, long hashSeed) {
         this.positions = positions;
         this.digests = catalogs.getDigests();
-        this.shards = catalogs.findShards();
-        this.rowReader = shards == null ? RowReader.ofLocalRows(positions) : RowReader.ofRemoteRows();
+        this.referenceCatalog = catalogs.getReference();
+        ShardCatalog shards = catalogs.findShards();
+        this.remote = shards == null ? null : new RemoteRows(shards);
+        this.rowReader = remote == null ? RowReader.ofLocalRows(positions) : remote;
         this.accountIds = new KeyIndexer(hashSeed);
         this.instruments = new InstrumentTable(hashSeed);
         this.instrumentIds = instruments.getIds();
@@ -72,7 +76,21 @@ public final class OverflowGuard {
         return rowReader;
     }
 
+    public @Nullable RemoteRows findRemoteRows() {
+        return remote;
+    }
+
+    /** Returns the definition of a defined account, or throws {@link MissingRowException}. */
+    public Account readAccount(int accountId) {
+        return remote != null
+                ? remote.readAccount(accountId)
+                : Objects.requireNonNull(referenceCatalog.findAccount(accountId));
+    }
+
     public void defineAccount(Account account) {
+        if (remote != null) {
+            remote.getResidentRows().putAccount(account);
+        }
         accountIds.addKey(account.id());
     }
 
@@ -85,11 +103,17 @@ public final class OverflowGuard {
         Supplier<List<RestoredRows>> scan = positions.startScan(() -> new RestoredRows(instrumentIds, addsDigests));
         accountIds.addKeys(catalog.copyAccountIds());
         scan.get().forEach(this::includeRestoredRows);
+        if (remote != null) {
+            remote.getOpeningDates()
+                    .getInstrumentBounds()
+                    .forEach(bound ->
+                            instruments.raiseBoundaryDate(instrumentIds.findIndex(bound.id()), bound.epochDay()));
+        }
     }
 
     private void restoreInstrument(Instrument instrument) {
         instruments.defineInstrument(instrument);
-        if (shards != null && shards.hasRows(instrument.id())) {
+        if (remote != null && remote.hasRows(instrument.id())) {
             instruments.markHasRows(instrumentIds.findIndex(instrument.id()));
         }
     }
@@ -109,21 +133,49 @@ public final class OverflowGuard {
     public void removeInstrument(int instrumentId) {
         instruments.removeInstrument(instrumentId);
         failuresUntilRecompute.remove(instrumentId);
+        if (remote != null) {
+            remote.getOpeningDates().removeInstrument(instrumentId);
+        }
     }
 
     /** Keeps the instrument's fills from before an opening position or a split off the fast path. */
     public void raiseBoundaryDate(int instrumentId, int epochDay) {
-        instruments.raiseBoundaryDate(instrumentIds.findIndex(instrumentId), epochDay);
+        if (instruments.raiseBoundaryDate(instrumentIds.findIndex(instrumentId), epochDay) && remote != null) {
+            remote.getOpeningDates().setInstrumentDate(instrumentId, epochDay);
+        }
     }
 
-    public void raiseOpeningDate(int instrumentId, int epochDay) {
+    public void raiseOpeningDate(int accountId, int instrumentId, int epochDay) {
         raiseBoundaryDate(instrumentId, epochDay);
         maxOpeningEpochDay = Math.max(maxOpeningEpochDay, epochDay);
+        if (remote != null) {
+            remote.getOpeningDates().raiseAccountDate(accountId, epochDay);
+        }
     }
 
-    /** Returns false if no row of the instrument has an opening position after {@code epochDay}. */
-    boolean mayPrecedeOpening(int instrumentId, int epochDay) {
-        return epochDay < maxOpeningEpochDay && mayPrecedeBoundary(instrumentId, epochDay);
+    /** Does {@link #raiseOpeningDate} for one of millions of accounts, which then shares the date with its slice. */
+    public void raiseBatchOpeningDate(int accountId, int instrumentId, int epochDay) {
+        if (remote != null) {
+            remote.getOpeningDates().raiseSliceDate(accountId, epochDay);
+        }
+        raiseOpeningDate(accountId, instrumentId, epochDay);
+    }
+
+    /** Returns false if the row has no opening position after {@code epochDay}. Reads no row. */
+    public boolean mayPrecedeOpening(int accountId, int instrumentId, int epochDay) {
+        return remote == null
+                ? epochDay < maxOpeningEpochDay && mayPrecedeBoundary(instrumentId, epochDay)
+                : mayPrecedeBoundary(instrumentId, epochDay)
+                        && remote.getOpeningDates().mayOpenAfter(accountId, epochDay);
+    }
+
+    /** If an existing row was opened on {@code epochDay}, makes that an ordinary trade date. */
+    public void clearOpening(int accountId, int instrumentId, int epochDay) {
+        if (remote == null) {
+            positions.clearOpening(accountId, instrumentId, epochDay);
+        } else {
+            remote.clearOpening(RowKey.pack(accountId, instrumentId), epochDay);
+        }
     }
 
     public boolean mayPrecedeBoundary(int instrumentId, int epochDay) {
@@ -141,19 +193,20 @@ public final class OverflowGuard {
     public void markHasRows(int instrumentIndex, int instrumentId) {
         if (!instruments.hasRows(instrumentIndex)) {
             instruments.markHasRows(instrumentIndex);
-            if (shards != null) {
-                shards.markHasRows(instrumentId);
+            if (remote != null) {
+                remote.markHasRows(instrumentId);
             }
         }
     }
 
     /** Raises the bounds for the fill at {@code index}, or charges its slice, unless that would not exclude overflow. */
     public boolean tryRaiseBounds(FillList fills, FillEffects effects, int index) {
-        return tryRaiseBounds(
-                fills.getAccountId(index),
-                effects.getInstrumentIndex(index),
-                effects.getQuantity(index),
-                effects.getCashHigh(index));
+        long quantity = effects.getQuantity(index);
+        long cashHigh = effects.getCashHigh(index);
+        return remote == null
+                ? instruments.tryRaiseBounds(
+                        effects.getInstrumentIndex(index), getMagnitude(quantity), getMagnitude(cashHigh))
+                : remote.tryCharge(fills.getAccountId(index), fills.getInstrumentId(index), quantity, cashHigh);
     }
 
     /** Undoes {@link #tryRaiseBounds} for a fill that the general rules will decide. A bound may stay too high. */
@@ -163,12 +216,10 @@ public final class OverflowGuard {
 
     /** Adds the one or two changes of a booking, or none if the bounds do not exclude overflow. */
     public boolean tryAddChanges(PreparedChange first, @Nullable PreparedChange second, int tradeDate) {
-        if (!tryRaiseBounds(first.accountId(), first.instrumentIndex(), first.quantity(), first.cashHigh())) {
+        if (!tryRaiseBounds(first)) {
             return false;
         }
-        if (second != null
-                && !tryRaiseBounds(
-                        second.accountId(), second.instrumentIndex(), second.quantity(), second.cashHigh())) {
+        if (second != null && !tryRaiseBounds(second)) {
             refundAmounts(first.accountId(), first.quantity(), first.cashHigh());
             return false;
         }
@@ -182,14 +233,8 @@ public final class OverflowGuard {
     /** Adds the fills from {@code start} to {@code end} exclusive, which {@link #tryRaiseBounds} has accepted. */
     public void addFills(FillList fills, FillEffects effects, int start, int end) {
         effects.addDigestTerms(digests, start, end);
-        if (shards != null) {
-            for (int index = start; index < end; index++) {
-                shards.getHighestKeys().includeKey(fills.getAccountId(index), fills.getInstrumentId(index));
-            }
-            return;
-        }
         for (int index = start; index < end; index++) {
-            positions.addDelta(
+            addToRow(
                     fills.getAccountId(index),
                     fills.getInstrumentId(index),
                     fills.getEpochDay(index),
@@ -201,9 +246,10 @@ public final class OverflowGuard {
 
     /** Throws {@link RejectionException} if a row would be out of range after all of {@code deltas}. */
     public void checkOverflow(List<Delta> deltas) {
-        if (shards == null ? !areWithinBounds(deltas) : !areWithinAllowances(deltas, shards.getAllowances())) {
+        if (remote == null ? !areWithinBounds(deltas) : !remote.areWithinAllowances(deltas)) {
             sumDeltas(deltas, Map.of()).values().forEach(RowTotal::rejectIfOutOfRange);
         }
+        rowReader.requireReadRows();
     }
 
     /** Returns by key the totals of the rows of {@code deltas}. Reads the rows that {@code baseTotals} lacks. */
@@ -221,12 +267,9 @@ public final class OverflowGuard {
     public void addDelta(Delta delta) {
         Int128 cash = delta.cash();
         digests.addAmounts(delta.accountId(), delta.instrumentId(), delta.quantity(), cash.high(), cash.low());
-        if (shards != null) {
+        if (remote != null) {
             markHasRows(instrumentIds.findIndex(delta.instrumentId()), delta.instrumentId());
-            shards.getHighestKeys().includeKey(delta.accountId(), delta.instrumentId());
-            if (!tryCharge(delta, shards.getAllowances())) {
-                throw new IllegalStateException(delta + " exceeds the allowance of its slice");
-            }
+            remote.addDelta(delta);
             return;
         }
         raiseBounds(delta.instrumentId(), getMagnitude(delta.quantity()), getMagnitude(cash.high()));
@@ -236,27 +279,37 @@ public final class OverflowGuard {
 
     /** Does {@link #checkOverflow}, normally in constant time. */
     public void checkSetOverflow(DeltaSet deltas) {
-        if (!isWithinBounds(deltas.getInstrumentId(), deltas.getQuantityMagnitude(), deltas.getCashMagnitude())) {
+        if (remote != null
+                || !isWithinBounds(
+                        deltas.getInstrumentId(), deltas.getQuantityMagnitude(), deltas.getCashMagnitude())) {
             checkOverflow(deltas.toList());
         }
     }
 
-    /** Adds checked deltas, in constant time. They must not change afterwards. Requires local rows. */
+    /** Adds checked deltas, to local rows in constant time. They must not change afterwards. */
     public void addDeltas(DeltaSet deltas) {
+        if (remote != null) {
+            deltas.toList().forEach(this::addDelta);
+            return;
+        }
         digests.addAll(deltas.getDigests());
         raiseBounds(deltas.getInstrumentId(), deltas.getQuantityMagnitude(), deltas.getCashMagnitude());
         positions.addDeltas(deltas.getRows(), deltas.getEpochDay());
     }
 
-    /** Removes rows of one instrument in constant time. {@code digestChanges} has their negated amounts. Requires local rows. */
+    /** Removes rows of one instrument, local ones in constant time. {@code digestChanges} has their negated amounts. */
     void removeRows(int instrumentId, int[] sortedAccountIds, BucketDigests digestChanges) {
         digests.addAll(digestChanges);
-        positions.removeRows(instrumentId, sortedAccountIds);
+        if (remote == null) {
+            positions.removeRows(instrumentId, sortedAccountIds);
+        } else {
+            Arrays.stream(sortedAccountIds).forEach(id -> remote.removeRow(RowKey.pack(id, instrumentId)));
+        }
     }
 
     /** Returns false if the row certainly does not exist. Reads no row. */
     public boolean mayHaveRow(int accountId, int instrumentId) {
-        return shards == null || shards.getHighestKeys().mayHaveRow(accountId, instrumentId);
+        return remote == null || remote.mayHaveRow(accountId, instrumentId);
     }
 
     int findFirstTradeDate(int accountId, int instrumentId) {
@@ -267,53 +320,36 @@ public final class OverflowGuard {
         return rowReader.findBalance(accountId, instrumentId);
     }
 
-    private boolean tryRaiseBounds(int accountId, int instrumentIndex, long quantity, long cashHigh) {
-        return shards == null
-                ? instruments.tryRaiseBounds(instrumentIndex, getMagnitude(quantity), getMagnitude(cashHigh))
-                : shards.getAllowances().tryCharge(accountId, getMagnitude(quantity), getMagnitude(cashHigh));
+    private boolean tryRaiseBounds(PreparedChange change) {
+        return remote == null
+                ? instruments.tryRaiseBounds(
+                        change.instrumentIndex(), getMagnitude(change.quantity()), getMagnitude(change.cashHigh()))
+                : remote.tryCharge(change.accountId(), change.instrumentId(), change.quantity(), change.cashHigh());
     }
 
     private void refundAmounts(int accountId, long quantity, long cashHigh) {
-        if (shards != null) {
-            shards.getAllowances().refundCharge(accountId, getMagnitude(quantity), getMagnitude(cashHigh));
+        if (remote != null) {
+            remote.refundCharge(accountId, quantity, cashHigh);
         }
     }
 
     private void addChange(PreparedChange change, int tradeDate) {
         digests.addTerm(Slices.getBucket(change.accountId()), change.digestTerm());
-        if (shards == null) {
-            positions.addDelta(
-                    change.accountId(),
-                    change.instrumentId(),
-                    tradeDate,
-                    change.quantity(),
-                    change.cashHigh(),
-                    change.cashLow());
+        addToRow(
+                change.accountId(),
+                change.instrumentId(),
+                tradeDate,
+                change.quantity(),
+                change.cashHigh(),
+                change.cashLow());
+    }
+
+    private void addToRow(int accountId, int instrumentId, int tradeDate, long quantity, long cashHigh, long cashLow) {
+        if (remote == null) {
+            positions.addDelta(accountId, instrumentId, tradeDate, quantity, cashHigh, cashLow);
         } else {
-            shards.getHighestKeys().includeKey(change.accountId(), change.instrumentId());
+            remote.addChargedDelta(accountId, instrumentId, tradeDate, quantity, cashHigh, cashLow);
         }
-    }
-
-    /** Changes nothing. */
-    private static boolean areWithinAllowances(List<Delta> deltas, SliceAllowances allowances) {
-        int chargedCount = 0;
-        while (chargedCount < deltas.size() && tryCharge(deltas.get(chargedCount), allowances)) {
-            chargedCount++;
-        }
-        for (Delta delta : deltas.subList(0, chargedCount)) {
-            allowances.refundCharge(
-                    delta.accountId(),
-                    getMagnitude(delta.quantity()),
-                    getMagnitude(delta.cash().high()));
-        }
-        return chargedCount == deltas.size();
-    }
-
-    private static boolean tryCharge(Delta delta, SliceAllowances allowances) {
-        return allowances.tryCharge(
-                delta.accountId(),
-                getMagnitude(delta.quantity()),
-                getMagnitude(delta.cash().high()));
     }
 
     /** Assumes the worst case, in which all deltas hit one row. */

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The only access of the rules to rows. Each method throws {@link MissingRowException} if this replica lacks one. */
+/** The only access of the rules to rows. A result that depends on them must not take effect before {@link #requireReadRows}. */
 public interface RowReader {
     /** Returns one row, or null if it does not exist. */
     @Nullable
@@ -16,12 +16,15 @@ public interface RowReader {
     /** Does {@link PositionStore#findFirstTradeDate}. */
     int findFirstTradeDate(int accountId, int instrumentId);
 
-    /** Returns the rows of an instrument, as batches in key order. */
+    /** Returns the rows of an instrument, as batches in key order, or throws {@link MissingRowException}. */
     List<DatedRows> findInstrumentRows(int instrumentId);
 
     /** Does {@link #findInstrumentRows} on workers. Returns null instead of throwing {@link MissingRowException}. */
     @Nullable
     CompletableFuture<List<DatedRows>> readInstrumentRows(int instrumentId);
+
+    /** Throws {@link MissingRowException} if a single row has read as absent only because this replica lacks it. */
+    default void requireReadRows() {}
 
     /** Returns the reader of a replica that holds every row. */
     static RowReader ofLocalRows(PositionStore positions) {
@@ -44,31 +47,6 @@ public interface RowReader {
             @Override
             public CompletableFuture<List<DatedRows>> readInstrumentRows(int instrumentId) {
                 return positions.readInstrumentRows(instrumentId);
-            }
-        };
-    }
-
-    /** Returns the reader of a replica whose rows are on shard servers. */
-    static RowReader ofRemoteRows() {
-        return new RowReader() {
-            @Override
-            public @Nullable Balance findBalance(int accountId, int instrumentId) {
-                throw new MissingRowException(accountId, instrumentId);
-            }
-
-            @Override
-            public int findFirstTradeDate(int accountId, int instrumentId) {
-                throw new MissingRowException(accountId, instrumentId);
-            }
-
-            @Override
-            public List<DatedRows> findInstrumentRows(int instrumentId) {
-                throw new MissingRowException(MissingRowException.ALL_ACCOUNTS, instrumentId);
-            }
-
-            @Override
-            public @Nullable CompletableFuture<List<DatedRows>> readInstrumentRows(int instrumentId) {
-                return null;
             }
         };
     }

@@ -38,7 +38,7 @@ public final class OpeningFastPath {
         }
         context.recorder().recordEncodedBooking(opening, effects.record(), principal);
         context.countBooking(opening);
-        context.book().raiseOpeningDate(change.instrumentId(), epochDay);
+        context.book().raiseOpeningDate(change.accountId(), change.instrumentId(), epochDay);
         return true;
     }
 }

@@ -1,0 +1,91 @@
+package io.ruthven.cli.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ruthven.cli.local.LocalClusterSettings;
+import io.ruthven.cli.testing.ClusterFixture;
+import io.ruthven.cli.testing.CommandResult;
+import io.ruthven.protocol.command.RowReport;
+import io.ruthven.protocol.command.WatchRows;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The rules that read rows, on real processes. Instrument 1 has more rows than one report holds. */
+@Tag("slow")
+class ShardedRowRulesTest {
+    private static final String BOOKING_COLUMNS = "trade_date,booking_id,instrument_id,reason,";
+    private static final int HOLDER_COUNT = 3 * RowReport.MAX_ROW_COUNT;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void openingsActionsAndLargeFillsReadTheShardServers() throws IOException {
+        try (ClusterFixture fixture = ClusterFixture.start(
+                directory,
+                LocalClusterSettings.DEFAULT
+                        .withReplicaCount(1)
+                        .withShardCount(3)
+                        .withSliceCount(2))) {
+            loadCsv(fixture, "instruments", "instrument_id,symbol,multiplier\n1,ES,1\n2,OPTION,1\n3,WIDE,1\n");
+            loadCsv(fixture, "marks", "instrument_id,mark\n1,2\n2,2\n3,2\n", "--marks-version", "close");
+            int accountCount = WatchRows.MAX_ROW_COUNT + 1;
+            loadCsv(
+                    fixture,
+                    "accounts",
+                    "account_id,name,desk\n" + joinLines(accountCount, id -> id + ",a" + id + ",macro"));
+            loadCsv(
+                    fixture,
+                    "fills",
+                    SampleBook.FILL_HEADER
+                            + joinLines(accountCount, id -> "2026-03-02,1,wide" + id + "," + id + ",3,1,2")
+                            + "2026-03-02,1,large,1,2,9000000000000000000,0\n");
+            loadCsv(
+                    fixture,
+                    "positions",
+                    "account_id,instrument_id,quantity,cash\n" + joinLines(HOLDER_COUNT, id -> id + ",1,5,0"),
+                    "--trade-date=2026-03-02");
+
+            assertRejected(
+                    fixture.loadCsv("fills", SampleBook.FILL_HEADER + "2026-03-01,1,early,1,1,1,2\n"),
+                    "row_has_balance");
+            assertRejected(
+                    fixture.loadCsv("fills", SampleBook.FILL_HEADER + "2026-03-02,1,more,1,2,1000000000000000000,0\n"),
+                    "overflow");
+            assertRejected(
+                    fixture.loadCsv("splits", BOOKING_COLUMNS + "numerator,denominator\n2026-03-03,w,3,test,2,1\n"),
+                    "rows_on_shard_servers");
+            loadCsv(fixture, "splits", BOOKING_COLUMNS + "numerator,denominator\n2026-03-03,s,1,test,3,1\n");
+            loadCsv(fixture, "expiries", BOOKING_COLUMNS + "settlement_price\n2026-03-03,e,2,test,0\n");
+            loadCsv(fixture, "accounts", "account_id,name\n1,renamed\n");
+
+            List<String> rows =
+                    SampleBook.exportRows(fixture, directory).lines().toList();
+            assertThat(rows).filteredOn(row -> row.contains(",1,ES,USD,15,0,")).hasSize(HOLDER_COUNT);
+            assertThat(rows)
+                    .filteredOn(row -> row.startsWith("1,2,OPTION,USD,"))
+                    .allMatch(row -> row.contains("USD,0,0,"));
+            assertThat(rows.get(1)).startsWith("1,1,").contains(",renamed,macro,");
+        }
+    }
+
+    private static void loadCsv(ClusterFixture fixture, String kind, String text, String... options)
+            throws IOException {
+        fixture.loadCsv(kind, text, (Object[]) options).assertExitStatus(0);
+    }
+
+    private static void assertRejected(CommandResult result, String reason) {
+        assertThat(result.assertExitStatus(1).err()).contains(reason);
+    }
+
+    private static String joinLines(int count, IntFunction<String> formatter) {
+        return IntStream.rangeClosed(1, count).mapToObj(formatter).collect(Collectors.joining("\n", "", "\n"));
+    }
+}

@@ -1,0 +1,287 @@
+package io.ruthven.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.AdvanceLogTime;
+import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.ReleaseRows;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.ResumeClient;
+import io.ruthven.protocol.command.RowValue;
+import io.ruthven.protocol.command.RowValues;
+import io.ruthven.protocol.command.RowValues.Progress;
+import io.ruthven.protocol.command.StartSharding;
+import io.ruthven.protocol.command.WatchCommand;
+import io.ruthven.protocol.command.WatchRows;
+import io.ruthven.protocol.command.WatchTarget;
+import io.ruthven.protocol.cut.CutRoot;
+import io.ruthven.protocol.cut.RowBatch;
+import io.ruthven.rows.position.PositionSettings;
+import io.ruthven.rows.position.PositionStore;
+import io.ruthven.state.catalog.ClosedDates;
+import io.ruthven.state.catalog.RowCatalog;
+import io.ruthven.state.catalog.Watch;
+import io.ruthven.state.client.DeferredClients;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One seed of {@link ShardedDifferentialTest}. It plays a leader that predicts no read, and lets other commands pass while
+ * a watch is pending, so the buffers and the resident rows see every kind of change.
+ *
+ * <p>The unsharded machine gets each command when the sharded one decides it, and a command without an effect at every other
+ * position, so positions are equal too. A second sharded machine takes the fast paths, and is restored at each checkpoint.
+ */
+final class TopologyComparison {
+    private static final int MAX_DEFERRAL_COUNT = 20;
+
+    /** A command that waits for its watches. Without a command, the watches renew an allowance. */
+    private static final class Lease {
+        final @Nullable Command command;
+        final List<Long> watchIds = new ArrayList<>();
+        final List<RowValues> unloggedValues = new ArrayList<>();
+        int deferralCount;
+
+        Lease(@Nullable Command command) {
+            this.command = command;
+        }
+    }
+
+    private final int seed;
+    private final SplittableRandom random;
+    private final Set<String> outcomes;
+    private final StateFixture unsharded = new StateFixture(StateMachine.VERSION, new AdvanceLogTime());
+    private final ShardedFixture sharded;
+    private final StateFixture restored;
+    private final ByteWriter unappliedBatch = new ByteWriter();
+    private final List<Result> expectedResults = new ArrayList<>();
+    private final List<Lease> leases = new ArrayList<>();
+    private final List<Long> unreleasedWatchIds = new ArrayList<>();
+    private int lastClosedEpochDay;
+
+    /** {@code outcomes} receives each command type with what happened to it. */
+    TopologyComparison(int seed, StartSharding start, Set<String> outcomes) {
+        this.seed = seed;
+        this.random = new SplittableRandom(seed);
+        this.outcomes = outcomes;
+        sharded = new ShardedFixture(start);
+        restored = new StateFixture(StateMachine.VERSION, start);
+    }
+
+    long getPosition() {
+        return sharded.state.machine.getPosition();
+    }
+
+    void submitCommand(Command command) {
+        outcomes.add(command.getType() + " submitted");
+        if (command instanceof CreateCut cut) {
+            tryCommand(new Lease(new CreateCut(cut.requestId(), cut.marksVersion(), CutRoot.FORMAT_VERSION)));
+        } else if (!(command instanceof WatchCommand)) {
+            tryCommand(new Lease(command));
+        }
+        renewAllowance();
+        while (!leases.isEmpty() && random.nextInt(3) < leases.size()) {
+            advanceLease(leases.remove(random.nextInt(leases.size())));
+        }
+        while (!unreleasedWatchIds.isEmpty() && random.nextInt(8) < unreleasedWatchIds.size()) {
+            applyInternal(new ReleaseRows(unreleasedWatchIds.remove(random.nextInt(unreleasedWatchIds.size()))));
+        }
+    }
+
+    /** A sharded cluster has no end of day, which a retirement needs, so this edits a checkpoint of each machine. */
+    void closeDatesBefore(LocalDate date) {
+        tryCommand(new Lease(new Checkpoint()));
+        lastClosedEpochDay = (int) date.toEpochDay() - 1;
+        for (StateFixture fixture : List.of(unsharded, sharded.state, restored)) {
+            ByteArrayOutputStream edited = new ByteArrayOutputStream();
+            try {
+                ReplicatedState state = StateSnapshot.readState(
+                        new ByteArrayInputStream(fixture.checkpoints.get(getPosition())),
+                        fixture.history,
+                        new PositionStore(PositionSettings.createSmall(1), Runnable::run),
+                        () -> {});
+                state.getLedger()
+                        .closeDates(new ClosedDates((int) date.toEpochDay(), getPosition(), 0), LocalDate.EPOCH);
+                try (StateSnapshot snapshot = new StateSnapshot(state)) {
+                    snapshot.writeTo(edited);
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            fixture.checkpoints.put(getPosition(), edited.toByteArray());
+            fixture.restoreLastCheckpoint(1);
+        }
+        beginEntry();
+    }
+
+    void finish() {
+        while (!leases.isEmpty()) {
+            advanceLease(leases.remove(0));
+        }
+        tryCommand(new Lease(new Checkpoint()));
+        assertThat(restored.readRecords()).as("seed %d", seed).isEqualTo(sharded.state.readRecords());
+        assertThat(restored.getRows()).isEmpty();
+        assertThat(sharded.state.machine.getSourceStatistics()).isEqualTo(unsharded.machine.getSourceStatistics());
+    }
+
+    private void tryCommand(Lease lease) {
+        Command command = Objects.requireNonNull(lease.command);
+        Result result = sharded.state.applyWithoutFastPaths(command);
+        command.encode(unappliedBatch);
+        expectedResults.add(result);
+        outcomes.add(command.getType() + " " + (result.reason() == Reason.NONE ? result.status() : result.reason()));
+        if (result.equals(WatchRules.SKIPPED)) {
+            deferCommand(lease);
+            return;
+        }
+        if (lease.deferralCount > 0) {
+            outcomes.add(command.getType() + " " + result.status() + " after a deferral");
+        }
+        unreleasedWatchIds.addAll(lease.watchIds);
+        compareResult(command, result);
+        compareRows();
+        if (sharded.state.checkpoints.containsKey(getPosition())) {
+            applyRestoredBatch();
+            assertThat(restored.checkpoints.get(getPosition()))
+                    .as("seed %d", seed)
+                    .isEqualTo(sharded.state.checkpoints.get(getPosition()));
+            restored.restoreLastCheckpoint(1);
+            beginEntry();
+        }
+    }
+
+    private void deferCommand(Lease lease) {
+        assertThat(sharded.state.readRecords(getPosition(), getPosition())).isEmpty();
+        assertThat(++lease.deferralCount).as("seed %d, %s", seed, lease.command).isLessThan(MAX_DEFERRAL_COUNT);
+        List<WatchTarget> missing = sharded.getMissingTargets();
+        unsharded.requireApplied(new AdvanceLogTime());
+        applyInternal(new ResumeClient(DeferredClients.ANONYMOUS_CLIENT_ID));
+        startWatch(lease, missing);
+    }
+
+    /** The records are the change stream. */
+    private void compareResult(Command command, Result result) {
+        if (sharded.state.checkpoints.containsKey(getPosition()) && !(command instanceof Checkpoint)) {
+            unsharded.requireApplied(new Checkpoint());
+            return;
+        }
+        if (result.reason() == Reason.UNSUPPORTED_WHEN_SHARDED || command instanceof StartSharding) {
+            unsharded.requireApplied(new AdvanceLogTime());
+            return;
+        }
+        Result expected = unsharded.applyCommand(command);
+        if (expected.reason() != Reason.NOT_SHARDED) {
+            assertThat(result).as("seed %d, %s", seed, command).isEqualTo(expected);
+            assertThat(sharded.state.readRecords(getPosition(), getPosition()))
+                    .as("seed %d, %s", seed, command)
+                    .isEqualTo(unsharded.readRecords(getPosition(), getPosition()));
+        }
+    }
+
+    /** Compares amounts and dates: those of the slices, and those of every loaded watch. */
+    private void compareRows() {
+        List<RowValue> expected = new ArrayList<>();
+        unsharded.machine.getPositions().scanRows(dated -> {
+            RowBatch rows = dated.getRows();
+            for (int row = 0; row < rows.getRowCount(); row++) {
+                expected.add(new RowValue(
+                        rows.getKey(row),
+                        rows.getQuantity(row),
+                        rows.getCashHigh(row),
+                        rows.getCashLow(row),
+                        dated.getFirstTradeDate(row),
+                        Math.max(lastClosedEpochDay, dated.getLastTradeDate(row))));
+            }
+        });
+        expected.sort(Comparator.comparingLong(RowValue::key));
+        assertThat(raiseClosedDates(sharded.listRows())).as("seed %d", seed).isEqualTo(expected);
+        assertThat(sharded.state.machine.getBucketDigests()).isEqualTo(unsharded.machine.getBucketDigests());
+        for (Watch watch : sharded.state.machine.getWatches().getCatalog().getWatches()) {
+            List<WatchTarget> targets = watch.getTargets();
+            if (watch.getProgress() == Progress.LOADED && targets.get(0).kind() != WatchTarget.Kind.LARGE_ROWS) {
+                assertThat(raiseClosedDates(watch.getRows()))
+                        .as("seed %d, %s", seed, targets)
+                        .isEqualTo(expected.stream()
+                                .filter(row -> targets.stream().anyMatch(target -> sharded.containsRow(target, row)))
+                                .toList());
+            }
+        }
+    }
+
+    /** No rule distinguishes closed last dates, and the checkpoint of an unsharded machine does not keep them. */
+    private List<RowValue> raiseClosedDates(Collection<RowValue> rows) {
+        return rows.stream()
+                .map(row -> row.addChange(new RowValue(row.key(), 0, 0, 0, row.firstTradeDate(), lastClosedEpochDay)))
+                .toList();
+    }
+
+    private void renewAllowance() {
+        RowCatalog catalog = sharded.state.machine.getWatches().getCatalog();
+        int slice = random.nextInt(catalog.getSliceCount());
+        if (catalog.getAllowances().isRenewalDue(slice) && random.nextInt(4) == 0) {
+            outcomes.add("renewal");
+            startWatch(new Lease(null), List.of(WatchTarget.ofLargeRows(slice)));
+        }
+    }
+
+    /** The values arrive in two parts, of which the last is repeated. */
+    private void startWatch(Lease lease, List<WatchTarget> targets) {
+        applyInternal(new WatchRows(targets));
+        RowValues values = sharded.readValues(targets);
+        int firstCount = random.nextInt(values.rows().size() + 1);
+        List<RowValue> lastRows =
+                values.rows().subList(firstCount, values.rows().size());
+        lease.watchIds.add(values.watchId());
+        lease.unloggedValues.addAll(List.of(
+                new RowValues(values.watchId(), Progress.PENDING, values.rows().subList(0, firstCount), List.of()),
+                new RowValues(values.watchId(), Progress.LOADED, lastRows, values.accounts()),
+                values));
+        leases.add(lease);
+    }
+
+    private void advanceLease(Lease lease) {
+        if (!lease.unloggedValues.isEmpty()) {
+            applyInternal(lease.unloggedValues.remove(0));
+            leases.add(lease);
+        } else if (lease.command != null) {
+            tryCommand(lease);
+        } else {
+            unreleasedWatchIds.addAll(lease.watchIds);
+        }
+    }
+
+    private void applyInternal(Command command) {
+        applyRestoredBatch();
+        assertThat(restored.applyBytes(command.toBytes(), "")).containsExactly(sharded.applyInternal(command));
+        unsharded.requireApplied(new AdvanceLogTime());
+    }
+
+    private void applyRestoredBatch() {
+        assertThat(restored.applyBytes(unappliedBatch.toByteArray()))
+                .as("seed %d", seed)
+                .isEqualTo(expectedResults);
+        unappliedBatch.clear();
+        expectedResults.clear();
+    }
+
+    /** A checkpoint ends its log entry. */
+    private void beginEntry() {
+        long timeMicros = StateFixture.START_MICROS + getPosition();
+        List.of(unsharded, sharded.state, restored).forEach(state -> state.machine.beginEntry(1, timeMicros));
+    }
+}
