@@ -41,7 +41,6 @@ class ShardedDifferentialTest {
                         CommandType.FILL,
                         CommandType.GROUP,
                         CommandType.ALIASED_GROUP,
-                        CommandType.CORRECTION,
                         CommandType.OPENING_POSITION,
                         CommandType.OPENING_BATCH,
                         CommandType.ADJUSTMENT,
@@ -78,6 +77,7 @@ class ShardedDifferentialTest {
                             .toList());
         }
 
+        assertThat(listTypes("APPLIED after a deferral")).contains(CommandType.CANCEL, CommandType.CORRECTION);
         assertThat(listTypes("REJECTED after a deferral"))
                 .contains(
                         CommandType.FILL,

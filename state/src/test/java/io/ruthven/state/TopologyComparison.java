@@ -98,7 +98,7 @@ final class TopologyComparison {
         while (!leases.isEmpty() && random.nextInt(3) < leases.size()) {
             advanceLease(leases.remove(random.nextInt(leases.size())));
         }
-        while (!unreleasedWatchIds.isEmpty() && random.nextInt(8) < unreleasedWatchIds.size()) {
+        while (!unreleasedWatchIds.isEmpty() && random.nextInt(1 + seed % 7) < unreleasedWatchIds.size()) {
             applyInternal(new ReleaseRows(unreleasedWatchIds.remove(random.nextInt(unreleasedWatchIds.size()))));
         }
     }
