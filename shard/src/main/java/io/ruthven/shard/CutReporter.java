@@ -80,8 +80,8 @@ final class CutReporter {
         boolean differs = result.status() == Status.CONFLICT || reason == Reason.DIGEST_MISMATCH;
         if (reason == Reason.STALE_INCARNATION) {
             throw new SupersededException(context.registration.shardId());
-        } else if (differs && batch.size() > 1) {
-            // The log decides a report as a whole, so only single pieces show which copy differs.
+        } else if ((differs || reason == Reason.SLICE_NOT_ASSIGNED) && batch.size() > 1) {
+            // The log decides a report as a whole, so only single pieces show which copy differs or is removed.
             batch.forEach(piece -> sendReport(List.of(piece)));
             return;
         } else if (differs) {

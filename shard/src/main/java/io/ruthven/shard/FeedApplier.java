@@ -3,38 +3,59 @@ package io.ruthven.shard;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.feed.FeedListener;
 import io.ruthven.client.feed.FeedSubscription;
+import io.ruthven.protocol.command.CheckpointSlices;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.PinEndOfDay;
-import io.ruthven.protocol.command.RegisterShard;
 import io.ruthven.protocol.feed.FeedEvent;
 import io.ruthven.protocol.feed.FeedPage;
 import io.ruthven.protocol.wire.Request.SubscribeToFeed;
-import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.Watermark;
-import io.ruthven.runtime.Clock;
+import io.ruthven.rows.slice.Slice;
+import io.ruthven.rows.slice.SliceSnapshot;
+import io.ruthven.shard.SliceCopies.Copy;
 import io.ruthven.shard.extension.EventTask;
-import io.ruthven.shard.extension.ShardExtension;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Replays the feed from position 0 and then follows it. It hands pages to the row threads and markers to {@link
- * ShardCuts}. While a cut renders, later pages wait, because a change to a snapshot's rows would copy 7 KiB; see
- * journal/design/shard-server.md.
+ * Applies one subscription of the feed to a set of copies, from the lowest of their positions. It hands pages to the row
+ * threads, cuts to {@link ShardCuts} and checkpoints to a {@link CheckpointWriter}. While a cut renders, later pages
+ * wait, because a change to a snapshot's rows would copy 7 KiB; see journal/design/shard-server.md.
  */
 final class FeedApplier implements FeedListener {
-    private static final Logger LOG = LoggerFactory.getLogger(FeedApplier.class);
+    /** The owner of an applier. */
+    interface Host {
+        /** Runs when the page of {@code event} is dispatched. */
+        List<EventTask> startEvent(FeedApplier applier, Watermark watermark, FeedEvent event);
 
-    /** The changes that may wait for the row threads: about a million. */
-    private static final long MAX_QUEUED_BYTES = 24 << 20;
+        /** Returns whether the next page must wait until another {@link #dispatchPages}. */
+        boolean isHeld(FeedApplier applier);
 
-    /** What a page counts against that limit, beyond its changes. */
+        void onApplied(FeedApplier applier);
+
+        void onFailure(FeedApplier applier, Failure failure);
+
+        /** Returns the slices of the server in the order of rendering. */
+        List<Integer> listRankedSlices();
+    }
+
+    /** What the appliers of one server share. */
+    record Context(ClusterLink link, SliceCopies threads, ShardCuts cuts, Supplier<CheckpointWriter> writerFactory) {}
+
+    /** What a page counts against the limit of the queue, beyond its changes. */
     private static final int PAGE_OVERHEAD_BYTES = 4 << 10;
 
     /** A server that trails its source by more positions, or by more cuts, asks whether a cut is still needed. */
@@ -42,19 +63,19 @@ final class FeedApplier implements FeedListener {
 
     private static final int MAX_LIVE_CUT_COUNT = 3;
 
-    /** {@code cutPhases} is null unless the page ends with a marker. */
+    /** {@code cutPhases} is null unless the page ends with a cut. */
     private record QueuedPage(
-            FeedPage page, long byteCount, @Nullable CutPhases cutPhases) {}
+            FeedPage page, long changeBytes, @Nullable CutPhases cutPhases) {}
 
-    private final Clock clock;
-    private final RegisterShard registration;
-    private final SliceCopies copies;
-    private final ShardCuts cuts;
+    private final Context context;
+    private final Host host;
+    private final RuthvenClient client;
     private final CutSelector selector;
-    private final List<ShardExtension> extensions;
-    private final Runnable onApplied;
-    private final FeedSubscription subscription;
-    private final long startNs;
+    private final CheckpointWriter checkpoints;
+    private final long maxQueuedBytes;
+
+    /** The end of the log when this applier started. */
+    private final long livePosition;
 
     private final Queue<QueuedPage> waitingPages = new ArrayDeque<>();
     private int waitingCutCount;
@@ -67,31 +88,29 @@ final class FeedApplier implements FeedListener {
 
     private boolean isPaused;
     private long refreshedCutPosition;
-    private long registrationPosition = Long.MAX_VALUE;
-    private Watermark applied = Watermark.NONE;
+    private Map<Integer, Copy> copies = Map.of();
+    private FeedSubscription subscription;
+    private Watermark dispatched;
+    private Watermark applied;
 
-    /** Must be called on the client's loop, which also runs {@code onApplied} after each page. */
-    FeedApplier(
-            RuthvenClient client,
-            RegisterShard registration,
-            SliceAssignment assignment,
-            SliceCopies copies,
-            ShardCuts cuts,
-            List<ShardExtension> extensions,
-            Runnable onApplied) {
-        this.extensions = extensions;
-        this.clock = client.getPlatform().getClock();
-        this.registration = registration;
-        this.copies = copies;
-        this.cuts = cuts;
-        this.onApplied = onApplied;
+    /** Must be called on the client's loop. {@code maxQueuedBytes} limits the changes that wait for the row threads. */
+    FeedApplier(Context context, Host host, Watermark start, Collection<Copy> initialCopies, long maxQueuedBytes) {
+        this.context = context;
+        this.host = host;
+        this.maxQueuedBytes = maxQueuedBytes;
+        client = context.link.getClient();
         selector = new CutSelector(client);
-        startNs = clock.getMonotonicNs();
-        SubscribeToFeed request = new SubscribeToFeed(
-                Watermark.NONE,
-                assignment.sliceCount(),
-                assignment.slices().stream().sorted().toList());
-        subscription = FeedSubscription.start(client, client.getLoop(), request, registration.shardId(), this);
+        checkpoints = context.writerFactory.get();
+        livePosition = context.link.getStatus().watermark().position();
+        dispatched = start;
+        applied = start;
+        setCopies(initialCopies.stream());
+        subscription = startSubscription();
+    }
+
+    static boolean isCut(FeedPage page) {
+        FeedEvent event = page.event();
+        return event != null && (event.command() instanceof CreateCut || event.command() instanceof PinEndOfDay);
     }
 
     /** Returns the position that all row threads have reached. Each cut up to it is kept, or has been dropped. */
@@ -99,9 +118,14 @@ final class FeedApplier implements FeedListener {
         return applied;
     }
 
-    /** Returns whether the server has yet to reach the position at which it registered. */
+    /** Returns the end of the last page that the row threads have received. */
+    Watermark getDispatchedWatermark() {
+        return dispatched;
+    }
+
+    /** Returns whether it has yet to reach the position at which the log ended when it started. */
     boolean isReplaying() {
-        return applied.position() < registrationPosition;
+        return applied.position() < livePosition;
     }
 
     /** Returns why the feed has no source, or an empty string. */
@@ -113,56 +137,54 @@ final class FeedApplier implements FeedListener {
         return subscription.getSourcePosition();
     }
 
+    /** Returns an immutable map by slice. */
+    Map<Integer, Copy> getCopies() {
+        return copies;
+    }
+
+    /** Requires copies that are at the dispatched position, or at a later base. */
+    void addCopies(Collection<Copy> added) {
+        added.forEach(copy -> copy.basePosition = Math.max(copy.basePosition, dispatched.position()));
+        setCopies(Stream.concat(copies.values().stream(), added.stream()));
+        close();
+        subscription = startSubscription();
+    }
+
+    /** The changes of the slice still arrive until the next {@link #addCopies}. */
+    void removeCopy(int slice) {
+        setCopies(copies.values().stream().filter(copy -> copy.slice != slice));
+    }
+
+    /** Drops the waiting pages. The dispatched ones are still applied. */
+    void close() {
+        subscription.close();
+        waitingPages.forEach(queued -> queuedBytes -= queued.changeBytes + PAGE_OVERHEAD_BYTES);
+        waitingPages.clear();
+        waitingCutCount = 0;
+        isPaused = false;
+    }
+
     @Override
     public boolean onPage(FeedPage page) {
-        FeedEvent event = page.event();
-        if (event != null
-                && event.command() instanceof RegisterShard other
-                && other.shardId() == registration.shardId()) {
-            checkIncarnation(other, page.position());
-        }
-        boolean isMarker = event != null && isCut(event);
-        long byteCount = PAGE_OVERHEAD_BYTES
-                + page.sections().stream().mapToLong(FeedPage.Section::length).sum();
-        waitingPages.add(new QueuedPage(page, byteCount, isMarker ? new CutPhases(clock) : null));
-        waitingCutCount += isMarker ? 1 : 0;
-        queuedBytes += byteCount;
+        boolean isCut = isCut(page);
+        long changeBytes =
+                page.sections().stream().mapToLong(FeedPage.Section::length).sum();
+        waitingPages.add(new QueuedPage(
+                page, changeBytes, isCut ? new CutPhases(client.getPlatform().getClock()) : null));
+        waitingCutCount += isCut ? 1 : 0;
+        queuedBytes += changeBytes + PAGE_OVERHEAD_BYTES;
         dispatchPages();
-        isPaused = queuedBytes >= MAX_QUEUED_BYTES;
+        isPaused = queuedBytes >= maxQueuedBytes;
         return !isPaused;
     }
 
     @Override
     public void onFailure(Failure failure) {
-        throw new RequestFailedException(failure.code(), "the replicas refused the feed: " + failure.message());
+        host.onFailure(this, failure);
     }
 
-    private static boolean isCut(FeedEvent event) {
-        return event.command() instanceof CreateCut || event.command() instanceof PinEndOfDay;
-    }
-
-    private List<EventTask> startEvent(FeedPage page) {
-        FeedEvent event = page.event();
-        if (event == null) {
-            return List.of();
-        }
-        Watermark watermark = new Watermark(page.position(), page.term());
-        return extensions.stream()
-                .map(extension -> extension.startEvent(watermark, event))
-                .filter(Objects::nonNull)
-                .toList();
-    }
-
-    private void checkIncarnation(RegisterShard logged, long position) {
-        if (logged.equals(registration)) {
-            registrationPosition = Math.min(registrationPosition, position);
-        } else if (position > registrationPosition) {
-            throw new SupersededException(registration.shardId());
-        }
-    }
-
-    private void dispatchPages() {
-        while (!isBlocked && !waitingPages.isEmpty()) {
+    void dispatchPages() {
+        while (!isBlocked && !waitingPages.isEmpty() && !host.isHeld(this)) {
             QueuedPage next = waitingPages.element();
             long position = next.page.position();
             if (next.cutPhases != null && needsCutList(position)) {
@@ -171,24 +193,84 @@ final class FeedApplier implements FeedListener {
                 selector.refreshCuts(this::unblockPages);
                 return;
             }
+            if (!checkpoints.tryAdmitPage(next.page, next.changeBytes)) {
+                return;
+            }
             waitingPages.remove();
             waitingCutCount -= next.cutPhases != null ? 1 : 0;
-            CutPhases phases = selector.canSkipCut(position) ? null : next.cutPhases;
-            isBlocked = phases != null;
-            List<EventTask> tasks = startEvent(next.page);
-            copies.applyPage(next.page, phases != null, tasks, snapshots -> {
-                applied = new Watermark(position, next.page.term());
-                if (phases != null) {
-                    cuts.renderCut(applied, snapshots, phases, this::unblockPages);
-                }
-                tasks.forEach(EventTask::finishEvent);
-                finishPage(next);
-            });
+            dispatchPage(next);
         }
     }
 
+    private void dispatchPage(QueuedPage queued) {
+        FeedPage page = queued.page;
+        Watermark watermark = new Watermark(page.position(), page.term());
+        dispatched = watermark;
+        List<EventTask> tasks = new ArrayList<>();
+        FeedEvent event = page.event();
+        if (event != null) {
+            tasks.addAll(host.startEvent(this, watermark, event));
+            if (event.command() instanceof CheckpointSlices) {
+                tasks.add(checkpoints.startCheckpoint(watermark, copies.values(), this::dispatchPages));
+            } else if (queued.cutPhases != null && !selector.canSkipCut(page.position())) {
+                isBlocked = true;
+                tasks.add(createCutTask(watermark, queued.cutPhases));
+            }
+        }
+        context.threads.applyPage(copies, page, tasks, () -> {
+            applied = watermark;
+            tasks.forEach(EventTask::finishEvent);
+            queuedBytes -= queued.changeBytes + PAGE_OVERHEAD_BYTES;
+            if (isPaused && queuedBytes < maxQueuedBytes) {
+                isPaused = false;
+                subscription.resume();
+            }
+            host.onApplied(this);
+        });
+    }
+
+    private EventTask createCutTask(Watermark cut, CutPhases phases) {
+        Map<Integer, Copy> visitedCopies = copies;
+        Map<Integer, SliceSnapshot> snapshots = new ConcurrentSkipListMap<>();
+        return new EventTask() {
+            @Override
+            public void visitCopy(int slice, Slice copy) {
+                snapshots.put(slice, copy.takeSnapshot());
+            }
+
+            @Override
+            public void finishEvent() {
+                Map<Integer, SliceSnapshot> ranked = new LinkedHashMap<>();
+                for (int slice : host.listRankedSlices()) {
+                    if (snapshots.containsKey(slice) && Objects.equals(copies.get(slice), visitedCopies.get(slice))) {
+                        ranked.put(slice, snapshots.remove(slice));
+                    }
+                }
+                snapshots.values().forEach(SliceSnapshot::close);
+                context.cuts.renderCut(cut, ranked, phases, FeedApplier.this::unblockPages);
+            }
+        };
+    }
+
+    private void setCopies(Stream<Copy> next) {
+        Map<Integer, Copy> bySlice = new TreeMap<>();
+        next.forEach(copy -> bySlice.put(copy.slice, copy));
+        copies = Collections.unmodifiableMap(bySlice);
+    }
+
+    private FeedSubscription startSubscription() {
+        SubscribeToFeed request =
+                new SubscribeToFeed(dispatched, context.threads.getSliceCount(), List.copyOf(copies.keySet()));
+        return FeedSubscription.start(
+                client,
+                client.getLoop(),
+                request,
+                context.link.getRegistration().shardId(),
+                this);
+    }
+
     private boolean needsCutList(long cutPosition) {
-        boolean isBehind = cutPosition < registrationPosition
+        boolean isBehind = cutPosition < livePosition
                 || subscription.getSourcePosition() - cutPosition > MAX_LIVE_LAG
                 || waitingCutCount > MAX_LIVE_CUT_COUNT;
         return isBehind
@@ -200,20 +282,5 @@ final class FeedApplier implements FeedListener {
     private void unblockPages() {
         isBlocked = false;
         dispatchPages();
-    }
-
-    private void finishPage(QueuedPage queued) {
-        queuedBytes -= queued.byteCount;
-        if (isPaused && queuedBytes < MAX_QUEUED_BYTES) {
-            isPaused = false;
-            subscription.resume();
-        }
-        if (queued.page.position() == registrationPosition) {
-            LOG.info(
-                    "Replayed the feed to position {} in {} ms",
-                    registrationPosition,
-                    (clock.getMonotonicNs() - startNs) / 1_000_000);
-        }
-        onApplied.run();
     }
 }

@@ -17,6 +17,8 @@ final class KeptCuts {
         /** That of the previous cut until this one is rendered, so that its memory is free before it is needed. */
         long byteCount;
 
+        long renderedBytes;
+
         Cut(long term, Map<Integer, RenderedPiece> pieces, long byteCount) {
             this.term = term;
             this.pieces = pieces;
@@ -33,16 +35,22 @@ final class KeptCuts {
         this.settings = settings;
     }
 
-    /** Adds a cut that has started to render, with its pieces by slice. */
+    /** Adds a cut that has started to render, with its pieces by slice. A later call may add further slices. */
     void addCut(long position, long term, Map<Integer, RenderedPiece> pieces) {
-        cuts.put(position, new Cut(term, pieces, newestRenderedBytes));
+        Cut cut = cuts.computeIfAbsent(position, absent -> new Cut(term, new TreeMap<>(), newestRenderedBytes));
+        pieces.forEach((slice, piece) -> releasePiece(cut.pieces.put(slice, piece)));
         evictCuts();
+    }
+
+    void removeSlice(int slice) {
+        cuts.values().forEach(cut -> releasePiece(cut.pieces.remove(slice)));
     }
 
     void recordRendered(long position, long byteCount) {
         Cut cut = cuts.get(position);
         if (cut != null) {
-            cut.byteCount = byteCount;
+            cut.renderedBytes += byteCount;
+            cut.byteCount = cut.renderedBytes;
         }
         if (position > newestRenderedPosition) {
             newestRenderedPosition = position;
@@ -73,9 +81,10 @@ final class KeptCuts {
         return cut == null || piece == null ? null : new HeldPiece(cut.term, piece);
     }
 
-    /** Describes the kept cuts for an error message. */
-    String describeCuts() {
-        return cuts.isEmpty() ? "no cut" : "only its " + cuts.size() + " newest cuts, from position " + cuts.firstKey();
+    private static void releasePiece(@Nullable RenderedPiece piece) {
+        if (piece != null) {
+            piece.release();
+        }
     }
 
     private void evictCuts() {

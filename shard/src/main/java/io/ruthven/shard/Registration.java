@@ -2,26 +2,38 @@ package io.ruthven.shard;
 
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ConfigException;
+import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.RegisterShard;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.slice.SliceMap;
+import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.protocol.wire.SliceStatus;
+import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.runtime.EventLoop;
+import io.ruthven.shard.file.SliceFileName;
 import io.ruthven.storage.file.DataDirectory;
+import io.ruthven.storage.sealed.SealedFileNames;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The start of a shard server: it reads the slice map, binds the data directory to the cluster, and logs its incarnation.
- * Each step is repeated until the cluster answers. A refusal is fatal. Runs on the client's loop.
+ * The start of a shard server: it binds the data directory to the cluster, logs its incarnation, and checks that the log
+ * has the position of its newest file. Each step is repeated until the cluster answers. A refusal is fatal. Runs on the
+ * client's loop.
  */
 final class Registration {
+    /** {@code status} is from after {@code command}, and {@code fileNames} lists the slice files on the disk. */
+    record Outcome(RegisterShard command, SliceStatus status, List<SliceFileName> fileNames) {}
+
     private static final Logger LOG = LoggerFactory.getLogger(Registration.class);
     private static final long RETRY_DELAY_NS = 100_000_000;
 
@@ -29,15 +41,13 @@ final class Registration {
     private final EventLoop loop;
     private final RegisterShard identity;
     private final DataDirectory directory;
-    private final BiConsumer<RegisterShard, SliceMap> onRegistered;
+    private final Consumer<Outcome> onRegistered;
+    private final List<SliceFileName> fileNames;
     private volatile @Nullable UUID clusterId;
 
     /** Blocks while it reads {@code directory}. It ignores the position in {@code identity}. */
     Registration(
-            RuthvenClient client,
-            RegisterShard identity,
-            DataDirectory directory,
-            BiConsumer<RegisterShard, SliceMap> onRegistered) {
+            RuthvenClient client, RegisterShard identity, DataDirectory directory, Consumer<Outcome> onRegistered) {
         this.client = client;
         this.loop = client.getLoop();
         this.identity = identity;
@@ -45,6 +55,12 @@ final class Registration {
         this.onRegistered = onRegistered;
         ShardIdentity stored = ShardIdentity.readFile(directory, identity.shardId());
         clusterId = stored == null ? null : stored.clusterId();
+        fileNames = SliceFileName.listNames(directory);
+        if (stored == null && !fileNames.isEmpty()) {
+            throw new ConfigException(
+                    "the data directory has slice files, but lacks " + SealedFileNames.SHARD_IDENTITY);
+        }
+        directory.listFiles(DataDirectory.SCRATCH).forEach(directory::deleteFile);
     }
 
     /** Returns the cluster of the data directory, or null while it has none. Thread-safe. */
@@ -66,17 +82,18 @@ final class Registration {
                                         map.position()),
                                 map.value());
                     } else {
-                        retryMapRequest(RequestFailedException.fromCause(failure));
+                        retryRequest(failure, this::requestSliceMap);
                     }
                 }));
     }
 
-    private void retryMapRequest(RequestFailedException failure) {
+    private void retryRequest(Throwable cause, Runnable request) {
+        RequestFailedException failure = RequestFailedException.fromCause(cause);
         if (!failure.getCode().isRetryable()) {
             throw failure;
         }
         LOG.warn("Waiting for the slice map: {}", failure.getMessage());
-        loop.schedule(RETRY_DELAY_NS, this::requestSliceMap);
+        loop.schedule(RETRY_DELAY_NS, request);
     }
 
     private void bindDirectory(RegisterShard command, SliceMap map) {
@@ -85,9 +102,9 @@ final class Registration {
             throw new ConfigException("the data directory belongs to cluster " + clusterId
                     + ", but the configured replicas to cluster " + actualId);
         }
-        if (map.listSlices(command.shardId()).isEmpty()) {
-            throw new ConfigException("cluster " + actualId + " assigns no slice to shard server " + command.shardId()
-                    + ": shard servers must be in the configuration before `bootstrap`, and cannot be added later");
+        if (!map.isSharded()) {
+            throw new ConfigException("cluster " + actualId
+                    + " is not sharded: its first shard servers must be in the configuration before `bootstrap`");
         }
         if (clusterId != null) {
             submitCommand(command, map);
@@ -101,11 +118,34 @@ final class Registration {
         });
     }
 
+    private void requestStatus(RegisterShard command) {
+        Watermark newest = fileNames.stream()
+                .max(Comparator.naturalOrder())
+                .map(name -> new Watermark(name.position(), name.term()))
+                .orElse(Watermark.NONE);
+        var unused = client.query(new Query.SliceStatus(command.shardId(), newest.position()))
+                .whenComplete((answer, failure) -> loop.execute(() -> {
+                    if (failure != null) {
+                        retryRequest(failure, () -> requestStatus(command));
+                        return;
+                    }
+                    SliceStatus status = SliceStatus.decode(new ByteReader(answer.value()));
+                    if (status.probedTerm() != newest.term()) {
+                        throw new RolledBackException(command.shardId(), newest);
+                    }
+                    onRegistered.accept(new Outcome(command, status, fileNames));
+                }));
+    }
+
     private void submitCommand(RegisterShard command, SliceMap map) {
         var unused = client.submit(command)
                 .thenAccept(result -> loop.execute(() -> {
                     if (result.isSuccess()) {
-                        onRegistered.accept(command, map);
+                        requestStatus(command);
+                    } else if (result.status() == Status.CONFLICT) {
+                        throw new ConfigException("shard server " + command.shardId()
+                                + " cannot move to failure domain " + command.failureDomain()
+                                + " while it has copies; run `ruthven shard drain` first");
                     } else if (result.status() == Status.UNKNOWN) {
                         loop.schedule(RETRY_DELAY_NS, () -> submitCommand(command, map));
                     } else if (result.reason() == Reason.STALE_INCARNATION) {

@@ -30,7 +30,6 @@ final class ShardCuts {
     private static final int PAGE_BYTES_PER_CUT_BYTE = 4;
 
     private final EventLoop loop;
-    private final SliceAssignment assignment;
     private final DivergedCopies diverged;
     private final KeptCuts keptCuts;
     private final Executor renderWorkers;
@@ -40,15 +39,9 @@ final class ShardCuts {
     private final RootAudit audit;
     private long reservedBytes;
 
-    ShardCuts(
-            RuthvenClient client,
-            ShardSettings settings,
-            RegisterShard registration,
-            SliceAssignment assignment,
-            DivergedCopies diverged) {
+    ShardCuts(RuthvenClient client, ShardSettings settings, RegisterShard registration, DivergedCopies diverged) {
         Platform platform = client.getPlatform();
         this.loop = client.getLoop();
-        this.assignment = assignment;
         this.diverged = diverged;
         keptCuts = new KeptCuts(settings);
         renderWorkers = platform.startLowPriorityPool("render", settings.renderThreadCount());
@@ -74,20 +67,19 @@ final class ShardCuts {
         }
     }
 
-    /** Takes ownership of {@code snapshots}, by slice. {@code onRendered} runs on the loop once all are closed. */
+    /** Takes ownership of {@code snapshots}, by slice in the order of rendering. {@code onRendered} runs on the loop once all are closed. */
     void renderCut(Watermark cut, Map<Integer, SliceSnapshot> snapshots, CutPhases phases, Runnable onRendered) {
         phases.recordPhase("applied");
         Map<Integer, SliceSummary> summaries = new TreeMap<>();
         Map<Integer, RenderedPiece> pieces = new LinkedHashMap<>();
-        for (int slice : assignment.slices()) {
-            SliceSnapshot snapshot = snapshots.get(slice);
-            if (snapshot != null && diverged.findDescription(slice) == null) {
+        snapshots.forEach((slice, snapshot) -> {
+            if (diverged.findDescription(slice) == null) {
                 summaries.put(slice, snapshot.getSummary());
                 pieces.put(slice, renderer.renderSlice(snapshot));
-            } else if (snapshot != null) {
+            } else {
                 snapshot.close();
             }
-        }
+        });
         if (pieces.isEmpty()) {
             loop.execute(onRendered);
             return;

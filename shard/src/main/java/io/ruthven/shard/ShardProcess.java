@@ -31,7 +31,11 @@ public final class ShardProcess extends ServerProcess {
                     shardId,
                     config,
                     settings,
-                    sharedSettings.maxConnections(),
+                    new ShardLimits(
+                            sharedSettings.maxConnections(),
+                            sharedSettings.store(),
+                            sharedSettings.sequencer().diskReserveBytes(),
+                            Runtime.getRuntime().maxMemory()),
                     process.platform,
                     process.directory,
                     PrincipalFile.watch(config));

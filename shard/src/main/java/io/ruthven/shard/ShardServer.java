@@ -5,7 +5,6 @@ import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.protocol.command.RegisterShard;
 import io.ruthven.protocol.handshake.Purpose;
-import io.ruthven.protocol.slice.SliceMap;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.protocol.wire.Request;
@@ -24,6 +23,7 @@ import io.ruthven.server.security.PrincipalRegistry;
 import io.ruthven.server.session.RequestLoop;
 import io.ruthven.server.session.RequestSession;
 import io.ruthven.server.settings.ShardSettings;
+import io.ruthven.shard.file.SliceFileServer;
 import io.ruthven.storage.file.DataDirectory;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -43,6 +43,9 @@ public final class ShardServer {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
     private final ShardSettings settings;
+    private final ShardLimits limits;
+    private final DataDirectory directory;
+    private final SliceFileServer fileServer;
     private final EventLoop loop;
     private final RuthvenClient client;
     private final RegisterShard identity;
@@ -58,11 +61,14 @@ public final class ShardServer {
             int shardId,
             ClusterConfig config,
             ShardSettings settings,
-            int maxConnections,
+            ShardLimits limits,
             Platform platform,
             DataDirectory directory,
             Supplier<PrincipalRegistry> principals) {
         this.settings = settings;
+        this.limits = limits;
+        this.directory = directory;
+        fileServer = new SliceFileServer(platform, directory);
         String failureDomain = config.getShards().stream()
                 .filter(shard -> shard.getId() == shardId)
                 .findAny()
@@ -84,19 +90,23 @@ public final class ShardServer {
                         shardId,
                         () -> membership,
                         principals,
-                        maxConnections,
+                        limits.maxConnections(),
                         this::routeConnection)
                 .listen(config.getAddress(shardId));
         loop.execute(registration::requestSliceMap);
     }
 
-    private void startService(RegisterShard logged, SliceMap map) {
+    public UUID getIncarnation() {
+        return identity.incarnation();
+    }
+
+    private void startService(Registration.Outcome outcome) {
         LOG.info(
                 "Registered with {} of {} slices; {}",
-                map.listSlices(identity.shardId()).size(),
-                map.getSliceCount(),
+                outcome.status().copies().size(),
+                outcome.status().map().getSliceCount(),
                 settings);
-        service = new ShardService(client, settings, logged, map);
+        service = new ShardService(client, settings, limits, directory, outcome);
     }
 
     @SuppressWarnings("UnusedVariable") // A shard server treats all purposes alike.
@@ -138,13 +148,13 @@ public final class ShardServer {
                 registration.getClusterId(),
                 identity.incarnation(),
                 ReplicaStatus.Role.SHARD,
-                service != null && service.hasDivergedCopy(),
+                service != null && service.isRepairing(),
                 applied.term(),
                 client.getLeaderId(),
                 0,
                 0,
                 applied.position(),
-                0,
+                service == null ? 0 : service.getHeldPosition(),
                 service == null ? "its registration with the leader" : service.describeWait(),
                 1,
                 null);
@@ -184,6 +194,8 @@ public final class ShardServer {
                 pieces.getPart(part, responder);
             } else if (request instanceof Request.GetPieceLayout layout) {
                 pieces.getLayout(layout, responder);
+            } else if (request instanceof Request.FetchFile fetch) {
+                fileServer.fetchFile(fetch, responder);
             } else if (request instanceof Request.GetStatus) {
                 loop.execute(() -> responder.respond(createStatus()));
             } else {

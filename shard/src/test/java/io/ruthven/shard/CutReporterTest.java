@@ -30,7 +30,7 @@ class CutReporterTest {
     private static final Result APPLIED = Result.ofApplied(11);
 
     private final QueueLoop loop = new QueueLoop();
-    private final DivergedCopies diverged = new DivergedCopies();
+    private final DivergedCopies diverged = new DivergedCopies((slice, description) -> {});
     private final List<List<Integer>> sentSlices = new ArrayList<>();
     private final List<SlicePiece> reportedPieces = new ArrayList<>();
 

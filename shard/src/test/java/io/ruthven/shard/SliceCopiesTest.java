@@ -11,7 +11,9 @@ import io.ruthven.protocol.feed.FeedPage;
 import io.ruthven.runtime.nio.NioPlatform;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -29,14 +31,17 @@ class SliceCopiesTest {
     @Test
     void rowThreadAllocatesAtMostOneSlabBeyondItsRows() {
         List<Integer> slices = IntStream.range(0, SLICE_COUNT).boxed().toList();
-        DivergedCopies diverged = new DivergedCopies();
+        DivergedCopies diverged = new DivergedCopies((slice, description) -> {});
         try (NioPlatform platform = new NioPlatform()) {
-            SliceCopies copies =
-                    new SliceCopies(platform, Runnable::run, 1, new SliceAssignment(4, SLICE_COUNT, slices), diverged);
-            long initialBytes = applySections(copies, List.of());
+            SliceCopies copies = new SliceCopies(platform, Runnable::run, 1, SLICE_COUNT, diverged);
+            Map<Integer, SliceCopies.Copy> bySlice =
+                    slices.stream().collect(Collectors.toMap(slice -> slice, copies::createEmptyCopy));
+            long initialBytes = applySections(copies, bySlice, List.of());
 
             long finalBytes = applySections(
-                    copies, slices.stream().map(SliceCopiesTest::encodeRows).toList());
+                    copies,
+                    bySlice,
+                    slices.stream().map(SliceCopiesTest::encodeRows).toList());
 
             long rowCount = (long) SLICE_COUNT * ROWS_PER_SLICE;
             assertThat(diverged.isEmpty()).isTrue();
@@ -46,14 +51,15 @@ class SliceCopiesTest {
     }
 
     /** Returns all bytes that the row thread has allocated, after it has applied {@code sections}. */
-    private static long applySections(SliceCopies copies, List<FeedPage.Section> sections) {
+    private static long applySections(
+            SliceCopies copies, Map<Integer, SliceCopies.Copy> bySlice, List<FeedPage.Section> sections) {
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         CompletableFuture<Long> allocatedBytes = new CompletableFuture<>();
         copies.applyPage(
+                bySlice,
                 new FeedPage(0, 1, 1, true, sections, null),
-                false,
                 List.of(),
-                snapshots -> allocatedBytes.complete(threads.getCurrentThreadAllocatedBytes()));
+                () -> allocatedBytes.complete(threads.getCurrentThreadAllocatedBytes()));
         return allocatedBytes.join();
     }
 

@@ -13,6 +13,7 @@ import io.ruthven.simulator.trace.ShardCounter;
 import io.ruthven.simulator.trace.Trace;
 import io.ruthven.simulator.workload.CommandGenerator;
 import io.ruthven.simulator.workload.ShardOperator;
+import io.ruthven.simulator.workload.SliceFileAudit;
 import io.ruthven.simulator.workload.Workload;
 import java.time.Duration;
 import java.util.List;
@@ -45,6 +46,8 @@ public final class ShardedSimulation {
         cluster.addLearners(cluster.getRandom().nextInt(4) == 0 ? 1 : 0);
         ShardOperator operator = new ShardOperator(cluster);
         operator.start();
+        SliceFileAudit fileAudit = new SliceFileAudit(cluster);
+        fileAudit.start();
         Workload workload = new Workload(cluster);
         workload.enableIrregularAmendments();
         FaultInjector voterFaults = new FaultInjector(cluster, workload);
@@ -67,6 +70,7 @@ public final class ShardedSimulation {
         new FinalAudit(cluster, workload.getGenerator()).auditCluster();
         subscriber.awaitLogEnd();
         cluster.awaitRepairs();
+        fileAudit.awaitDurableFiles();
         operator.awaitServingShards();
         auditFailureDomains(workload.getGenerator());
         return cluster.getTrace();

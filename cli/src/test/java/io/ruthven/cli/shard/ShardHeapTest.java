@@ -1,7 +1,6 @@
 package io.ruthven.cli.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.cli.local.JavaCommandLine;
 import io.ruthven.cli.local.LocalCluster;
@@ -15,24 +14,21 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ShardHeapTest {
-    /** The rows take over 29 bytes each, which is more than the heap. */
+    /** The rows take over 29 bytes each, which is twice the limit of that heap. */
     private static final int INSTRUMENT_COUNT = 300;
 
-    private static final List<String> SMALL_HEAP_OPTIONS = List.of("-Xms24m", "-Xmx24m");
+    private static final List<String> SMALL_HEAP_OPTIONS = List.of("-Xms80m", "-Xmx80m");
 
     @TempDir
     Path directory;
 
     @Test
-    @Tag("known-issue")
     void fillsAreRefusedBeforeTheHeapsOfShardServersAreFull() throws Exception {
         LocalClusterSettings settings = LocalClusterSettings.DEFAULT
                 .withReplicaCount(1)
@@ -49,13 +45,9 @@ class ShardHeapTest {
 
             CommandResult result = loadDistinctRows(fixture);
 
-            assertThatThrownBy(() -> assertThat(result.out() + result.err()).contains("memory_full"))
-                    .isInstanceOf(AssertionError.class);
-            result.assertExitStatus(0);
-            for (Map.Entry<LocalReplica, Process> entry : processes.entrySet()) {
-                assertThat(entry.getValue().waitFor(2, TimeUnit.MINUTES)).isTrue();
-                assertThat(entry.getKey().getLogFile()).content().contains("OutOfMemoryError");
-            }
+            assertThat(result.out() + result.err()).contains("memory_full");
+            SampleBook.createCut(fixture, directory.resolve("full.cut"));
+            assertThat(processes.values()).allMatch(Process::isAlive);
         } finally {
             processes.values().forEach(Process::destroyForcibly);
         }

@@ -203,7 +203,8 @@ class ShardSafetyTest {
                     current -> current.at("/replicas/1/damaged").asBoolean(false),
                     () -> fixture.runJson("status"));
 
-            assertThat(status.at("/replicas/1/detail").asString()).contains("serves none of the slices [1]", cause);
+            assertThat(status.at("/replicas/1/detail").asString())
+                    .contains("the repair of 1 slices", "slice 1 differs", cause);
             assertThat(SampleBook.exportRows(fixture, directory)).isEqualTo(expectedRows);
             Watermark cut = new Watermark(SampleBook.createCut(fixture, directory.resolve("altered.cut")), 0);
             try (RuthvenClient client = connectAs("admin")) {

@@ -2,14 +2,12 @@ package io.ruthven.cli.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ruthven.cli.framework.Polling;
 import io.ruthven.cli.local.LocalCluster;
 import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.cli.local.LocalReplica;
 import io.ruthven.cli.testing.ClusterFixture;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
@@ -113,16 +111,14 @@ class ShardedClusterTest {
 
             restarted.kill();
             cluster.start();
-            assertThat(fixture.runCommand("cut", "get", oldestPosition, "--output", directory.resolve("expired.cut"))
-                            .assertExitStatus(1)
-                            .err())
-                    .contains("does not hold cut " + oldestPosition, "create a new one");
+            fixture.runJson("cut", "get", oldestPosition, "--output", directory.resolve("rebuilt.cut"));
+            assertThat(directory.resolve("rebuilt.cut")).hasSameBinaryContentAs(directory.resolve("oldest.cut"));
             assertRowsAfterBatch(fixture, 2);
         }
     }
 
     @Test
-    void unevenTopologyKeepsALimitedNumberOfCuts() throws IOException {
+    void unevenTopologyRebuildsACutThatItNoLongerKeeps() throws IOException {
         LocalClusterSettings settings =
                 ONE_VOTER.withShardCount(4).withSliceCount(16).withServerSetting("kept_cuts", "2");
         try (ClusterFixture fixture = startCluster(settings)) {
@@ -133,12 +129,16 @@ class ShardedClusterTest {
 
             assertRowsAfterBatch(fixture, 1);
 
-            assertThat(Polling.pollUntil(
-                                    Duration.ofSeconds(30),
-                                    result -> result.exitStatus() != 0,
-                                    () -> fixture.runCommand(getFirstCut))
-                            .err())
-                    .contains("it keeps only its 2 newest cuts");
+            List<LocalReplica> servers = fixture.getCluster().getShardIds().stream()
+                    .map(fixture.getCluster()::getReplica)
+                    .toList();
+            assertRowsAfterBatch(fixture, 2);
+            fixture.runJson(getFirstCut);
+            assertThat(directory.resolve("again.cut")).hasSameBinaryContentAs(directory.resolve("first.cut"));
+            assertThat(servers)
+                    .anySatisfy(server -> assertThat(server.getLogFile())
+                            .content()
+                            .containsPattern("Rebuilding \\d+ slices of cut " + position));
         }
     }
 

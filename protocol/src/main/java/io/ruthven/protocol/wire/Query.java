@@ -240,7 +240,7 @@ public sealed interface Query {
         }
     }
 
-    /** The encoded {@link io.ruthven.protocol.slice.SliceStatus} for one shard server, or for none if {@code shardId} is 0. */
+    /** The encoded {@link io.ruthven.protocol.wire.SliceStatus} for one shard server, or for none if {@code shardId} is 0. */
     record SliceStatus(int shardId, long probedPosition) implements Query {
         private static final int TYPE = 17;
 

@@ -13,6 +13,7 @@ import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.server.security.Principal;
 import io.ruthven.server.security.Role;
+import io.ruthven.storage.sealed.SealedFileNames;
 import java.util.List;
 
 /** What each role may request. Whatever is not listed is reserved for administrators. */
@@ -47,6 +48,9 @@ public final class AccessRules {
                 || request instanceof Request.GetReadIndex
                 || request instanceof Request.RequestCheckpoint) {
             return role == Role.LEARNER;
+        }
+        if (request instanceof Request.FetchFile fetch && fetch.name().startsWith(SealedFileNames.SLICES + "/")) {
+            return role == Role.SHARD;
         }
         return role.isReplica() && (request instanceof Request.ListFiles || request instanceof Request.FetchFile);
     }
@@ -98,7 +102,10 @@ public final class AccessRules {
 
     /** The list of cuts tells a shard server that is behind which of them it must still render. */
     private static boolean isShardQuery(Query query) {
-        return query instanceof Query.Empty || query instanceof Query.SliceMap || query instanceof Query.Cuts;
+        return query instanceof Query.Empty
+                || query instanceof Query.SliceMap
+                || query instanceof Query.SliceStatus
+                || query instanceof Query.Cuts;
     }
 
     private static boolean isGatewayQuery(Principal gateway, Query query) {

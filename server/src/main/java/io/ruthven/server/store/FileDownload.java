@@ -1,6 +1,8 @@
 package io.ruthven.server.store;
 
+import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.Response;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.DataFile;
 import io.ruthven.storage.sealed.SealedFileInfo;
@@ -12,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,11 +23,13 @@ import org.slf4j.LoggerFactory;
  * fails. A chunk that no source has whole is requested block by block, so one intact copy of each block suffices. The
  * paced writes of the receiver also pace the source's disk and the network.
  */
-final class FileDownload {
+public final class FileDownload {
     private static final Logger LOG = LoggerFactory.getLogger(FileDownload.class);
 
     /** 4 MiB of default chunks, which sustain 200 MB/s at a response time of 20 ms. */
     private static final int WINDOW_SIZE = 32;
+
+    private static final int MAX_CHUNK_BYTES = 1 << 20;
 
     private final SealedFileInfo file;
     private final SealedFileReceiver receiver;
@@ -38,7 +43,7 @@ final class FileDownload {
     private int consecutiveFailureCount;
 
     /** {@code callback} learns on {@code executor} whether the file was published. */
-    FileDownload(
+    public FileDownload(
             SealedFileInfo file,
             SealedFileReceiver receiver,
             List<FileSource> sources,
@@ -53,7 +58,22 @@ final class FileDownload {
         this.callback = callback;
     }
 
-    void requestChunks() {
+    /** Returns null if {@code request} asks for whole blocks of a file of {@code fileBytes}, within the limit of a chunk. */
+    public static Response.@Nullable Failure checkRange(Request.FetchFile request, long fileBytes) {
+        if (request.offset() >= 0
+                && request.length() > 0
+                && request.length() <= Math.min(MAX_CHUNK_BYTES, fileBytes - request.offset())
+                && (request.offset() | request.length()) % DataFile.BLOCK_BYTES == 0) {
+            return null;
+        }
+        return new Response.Failure(
+                ErrorCode.MALFORMED_REQUEST,
+                "offset " + request.offset() + " and length " + request.length() + " are not whole blocks of "
+                        + request.name() + " totalling at most " + MAX_CHUNK_BYTES + " bytes");
+    }
+
+    /** Starts the download. Must be called on the executor. */
+    public void requestChunks() {
         if (receiver.isComplete() || consecutiveFailureCount == sources.size()) {
             receiver.close();
             callback.accept(receiver.isComplete());

@@ -5,7 +5,6 @@ import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Responder;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.storage.file.CorruptFileException;
-import io.ruthven.storage.file.DataFile;
 import io.ruthven.storage.sealed.SealedFileInfo;
 import io.ruthven.storage.sealed.VerifiedDirectory;
 import java.io.UncheckedIOException;
@@ -25,8 +24,6 @@ record FileServer(
         Executor executor,
         Executor archiveExecutor,
         Consumer<String> corruptionListener) {
-    private static final int MAX_CHUNK_BYTES = 1 << 20;
-
     /** Below the frame limit. Only the listing of a version 1 checkpoint grows. */
     private static final int MAX_LISTING_BYTES = 4_000_000;
 
@@ -48,14 +45,11 @@ record FileServer(
     private void fetchFile(Request.FetchFile request, @Nullable SealedFileInfo file, Responder responder) {
         if (file == null) {
             responder.fail(ErrorCode.NOT_FOUND, "file " + request.name() + " is not retained");
-        } else if (request.offset() < 0
-                || request.length() <= 0
-                || request.length() > Math.min(MAX_CHUNK_BYTES, file.size() - request.offset())
-                || (request.offset() | request.length()) % DataFile.BLOCK_BYTES != 0) {
-            responder.fail(
-                    ErrorCode.MALFORMED_REQUEST,
-                    "offset " + request.offset() + " and length " + request.length() + " are not whole blocks of "
-                            + file.name() + " totalling at most " + MAX_CHUNK_BYTES + " bytes");
+            return;
+        }
+        Response.Failure refusal = FileDownload.checkRange(request, file.size());
+        if (refusal != null) {
+            responder.respond(refusal);
         } else {
             executor.execute(() -> {
                 Executor reader = directory.hasFile(file.name()) ? Runnable::run : archiveExecutor;

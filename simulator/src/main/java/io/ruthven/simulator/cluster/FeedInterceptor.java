@@ -86,6 +86,10 @@ public final class FeedInterceptor implements FrameInterceptor {
             socket.accept(bytes);
             return;
         }
+        if (alteration == null && frame.index() == HANDSHAKE_FRAME_COUNT) {
+            // A new subscription, such as that of a reloaded copy, gets the true digests.
+            Arrays.fill(digestErrors, 0);
+        }
         Frame original = Frame.decode(bytes, 0, bytes.length);
         Answer answer = (Answer) original.message();
         ByteWriter writer = new ByteWriter();
@@ -152,6 +156,11 @@ public final class FeedInterceptor implements FrameInterceptor {
                     tryAlter(account.id(), Alteration.ACCOUNT_NAME)
                             ? new Account(account.id(), "altered", account.desk())
                             : account);
+        }
+
+        @Override
+        public void checkChanges(int bucket, int check) {
+            output.checkChanges(bucket, check);
         }
 
         @Override

@@ -5,13 +5,18 @@ import io.ruthven.client.config.ShardAddress;
 import io.ruthven.client.config.ShardTopology;
 import io.ruthven.server.security.Principal;
 import io.ruthven.server.settings.ShardSettings;
+import io.ruthven.server.store.StoreSettings;
+import io.ruthven.shard.ShardLimits;
 import io.ruthven.shard.ShardServer;
 import io.ruthven.simulator.model.ReferenceModel;
 import io.ruthven.simulator.platform.SimulatedProcess;
 import io.ruthven.simulator.trace.ShardCounter;
 import io.ruthven.storage.file.MemoryDirectory;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +24,18 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedShardServer {
     private static final int MAX_CONNECTION_COUNT = 1000;
 
+    private static final long HEAP_BYTES = 1L << 30;
+
     private final SimulatedCluster cluster;
     private final ShardAddress address;
     private final FeedInterceptor feedInterceptor;
-    private MemoryDirectory disk;
+    private final Map<UUID, ShardDisk> disksByIncarnation = new HashMap<>();
+    private final Map<Integer, Long> maxPublishedPositions = new HashMap<>();
+    private ShardDisk disk;
+
+    /** An earlier image of a disk of this server. */
+    private ShardDisk oldDisk;
+
     private SimulatedProcess process;
 
     /** A second process with this ID, which started before {@link #process}. */
@@ -33,7 +46,8 @@ public final class SimulatedShardServer {
         this.address = address;
         feedInterceptor = new FeedInterceptor(cluster.getTrace());
         cluster.getNetwork().setHostInterceptor(getHost(), feedInterceptor);
-        disk = new MemoryDirectory(cluster.getRandom().nextLong());
+        disk = createDisk();
+        oldDisk = createDisk();
         startProcess();
     }
 
@@ -102,13 +116,38 @@ public final class SimulatedShardServer {
     public void losePower() {
         process.losePower();
         kill();
-        var unused = disk.losePower();
+        disk.losePower();
     }
 
     /** Kills the process and installs an empty disk. */
     public void eraseDisk() {
         kill();
-        disk = new MemoryDirectory(cluster.getRandom().nextLong());
+        disk = createDisk();
+    }
+
+    /** Keeps an image of the disk for {@link #restoreOldDisk}. */
+    public void saveDisk() {
+        oldDisk = disk.copyImage();
+    }
+
+    /** Kills the process and installs the saved image. */
+    public void restoreOldDisk() {
+        kill();
+        disk = oldDisk.copyImage();
+    }
+
+    public ShardDisk getDisk() {
+        return disk;
+    }
+
+    /** Returns the disk that a process of this server used, which may be lost by now. */
+    public @Nullable ShardDisk findDisk(UUID incarnation) {
+        return disksByIncarnation.get(incarnation);
+    }
+
+    /** Returns the highest position of a file of {@code slice} that any disk of this server has had. */
+    public long getMaxPublishedPosition(int slice) {
+        return maxPublishedPositions.getOrDefault(slice, 0L);
     }
 
     /** Starts a second process on a copy of the disk. It takes over the address. */
@@ -136,14 +175,21 @@ public final class SimulatedShardServer {
                 ReferenceModel.MIN_KEPT_CUT_COUNT << random.nextInt(4),
                 1L << 30);
         process = new SimulatedProcess(cluster.getNetwork(), getHost(), this::onFatalError);
-        var unused = new ShardServer(
+        ShardServer server = new ShardServer(
                 getId(),
                 cluster.createConfig(getHost()),
                 settings,
-                MAX_CONNECTION_COUNT,
+                new ShardLimits(MAX_CONNECTION_COUNT, StoreSettings.TINY, 0, HEAP_BYTES),
                 process,
                 disk,
                 cluster::getPrincipals);
+        disksByIncarnation.put(server.getIncarnation(), disk);
+    }
+
+    private ShardDisk createDisk() {
+        return new ShardDisk(
+                new MemoryDirectory(cluster.getRandom().nextLong()),
+                name -> maxPublishedPositions.merge(name.slice(), name.position(), Math::max));
     }
 
     /** A shard server may stop only because another running process has its ID. */

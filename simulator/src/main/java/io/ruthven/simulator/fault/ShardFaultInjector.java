@@ -1,11 +1,17 @@
 package io.ruthven.simulator.fault;
 
+import io.ruthven.client.ClientSettings;
+import io.ruthven.protocol.command.CheckpointSlices;
+import io.ruthven.shard.file.SliceFileName;
 import io.ruthven.simulator.cluster.FeedInterceptor.Alteration;
+import io.ruthven.simulator.cluster.ShardDisk;
+import io.ruthven.simulator.cluster.SimulatedClient;
 import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedShardServer;
 import io.ruthven.simulator.platform.Network;
 import io.ruthven.simulator.platform.Scheduler;
 import io.ruthven.simulator.platform.SimulatedProcess;
+import io.ruthven.storage.sealed.SealedFileNames;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -13,6 +19,7 @@ import java.util.stream.Stream;
 /** Injects a random subset of the {@link ShardFault}s, independently of the voters' faults, and restarts stopped servers. */
 public final class ShardFaultInjector {
     private static final long RESTART_INTERVAL_NS = 200_000_000;
+    private static final long RETAINED_CHECKPOINT_INTERVAL_NS = 2_000_000_000;
     private static final long MAX_CLOCK_JUMP_NS = 20_000_000_000L;
 
     private final SimulatedCluster cluster;
@@ -44,6 +51,7 @@ public final class ShardFaultInjector {
     public void start() {
         running = true;
         scheduleFault();
+        scheduleRetainedCheckpoint(cluster.startClient(ClientSettings.DEFAULT));
         cluster.getShards().forEach(this::superviseServer);
     }
 
@@ -55,6 +63,16 @@ public final class ShardFaultInjector {
                 "one process per shard server",
                 () -> cluster.getShards().stream().noneMatch(SimulatedShardServer::hasTwoProcesses));
         cluster.getShards().forEach(SimulatedShardServer::start);
+    }
+
+    /** The schedule retains only the first checkpoint of a short run. */
+    private void scheduleRetainedCheckpoint(SimulatedClient client) {
+        scheduler.scheduleEvent(scheduler.drawDelayNs(RETAINED_CHECKPOINT_INTERVAL_NS), () -> {
+            if (running) {
+                var unused = client.submitCommand(new CheckpointSlices(true));
+                scheduleRetainedCheckpoint(client);
+            }
+        });
     }
 
     private void superviseServer(SimulatedShardServer server) {
@@ -102,6 +120,18 @@ public final class ShardFaultInjector {
             case SHARD_CONNECTION_RESET -> process.resetRandomConnections();
             case SHARD_CLOCK_JUMP -> process.jumpClock(random.nextLong(-MAX_CLOCK_JUMP_NS, MAX_CLOCK_JUMP_NS));
             case SHARD_EMPTY_DISK -> target.eraseDisk();
+            case SHARD_OLD_DISK -> {
+                target.saveDisk();
+                undos.scheduleUndo(4 * durationNs, target::restoreOldDisk);
+            }
+            case SHARD_DAMAGED_FILE -> damageFile(target);
+            case SHARD_FULL_DISK -> {
+                ShardDisk disk = target.getDisk();
+                if (disk.hasFile(SealedFileNames.SHARD_IDENTITY)) {
+                    disk.setCapacityBytes(0);
+                    undos.scheduleUndo(durationNs, () -> disk.setCapacityBytes(Long.MAX_VALUE));
+                }
+            }
             case SHARD_CLONE -> target.startClone();
             case DOMAIN_LOSS -> {
                 for (SimulatedShardServer server : cluster.listShards(target.getFailureDomain())) {
@@ -111,6 +141,20 @@ public final class ShardFaultInjector {
             }
             case KILL_OF_ALL_SHARDS -> cluster.getShards().forEach(SimulatedShardServer::kill);
             case ALTERED_FEED -> alterFeed(durationNs);
+        }
+    }
+
+    /** Half of these faults hit the file on every server, so that only a replay can repair it. */
+    private void damageFile(SimulatedShardServer target) {
+        List<SliceFileName> names = target.getDisk().listSliceFiles();
+        if (names.isEmpty()) {
+            return;
+        }
+        SliceFileName name = scheduler.drawElement(names);
+        for (SimulatedShardServer server : random.nextBoolean() ? List.of(target) : cluster.getShards()) {
+            if (server.getDisk().hasFile(name.toString())) {
+                server.getDisk().damageFile(name, random.nextBoolean());
+            }
         }
     }
 

@@ -3,7 +3,8 @@ package io.ruthven.simulator.trace;
 /** What only sharded simulations count. */
 public enum ShardCounter {
     CHANGE_ALTERED,
-    DAMAGED_COPY_RESTARTED,
+    DAMAGED_COPY_REPORTED,
+    STABLE_POSITION_ADVANCED,
     SHARD_SUPERSEDED,
     WHOLE_CUT_VERIFIED,
     PARTIAL_CUT_VERIFIED,

@@ -10,13 +10,19 @@ import io.ruthven.simulator.cluster.SimulatedShardServer;
 import io.ruthven.simulator.platform.SimulatedProcess;
 import io.ruthven.simulator.trace.ShardCounter;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
-/** Polls the status as an operator does, and restarts each shard server that reports a damaged copy. */
+/** Polls the status as an operator does, and checks that only an altered feed damages a copy. It repairs nothing. */
 public final class ShardOperator {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(300);
 
+    /** Below the shortest repair. */
+    private static final long DAMAGE_POLL_INTERVAL_NS = 50_000_000;
+
+    private final Set<SimulatedProcess> damagedProcesses = new HashSet<>();
     private final SimulatedCluster cluster;
     private final SimulatedClient client;
 
@@ -32,8 +38,8 @@ public final class ShardOperator {
                 .toList();
         var unused = client.callAsOperator(RuthvenClient::getStatusWithLearners)
                 .thenAccept(status -> cluster.getScheduler().scheduleEvent(0, () -> {
-                    status.ifPresent(value -> restartDamagedServers(value, processes));
-                    cluster.getScheduler().scheduleEvent(POLL_INTERVAL.toNanos(), this::start);
+                    status.ifPresent(value -> checkDamagedServers(value, processes));
+                    cluster.getScheduler().scheduleEvent(DAMAGE_POLL_INTERVAL_NS, this::start);
                 }));
     }
 
@@ -56,18 +62,20 @@ public final class ShardOperator {
         }
     }
 
-    private void restartDamagedServers(ClusterStatus status, List<SimulatedProcess> polledProcesses) {
+    private void checkDamagedServers(ClusterStatus status, List<SimulatedProcess> polledProcesses) {
         for (SimulatedShardServer server : cluster.getShards()) {
-            ReplicaStatus damaged =
-                    findStatus(status, server).filter(ReplicaStatus::damaged).orElse(null);
+            ReplicaStatus damaged = findStatus(status, server)
+                    .filter(replica -> replica.damaged() && replica.waitingFor().contains("differs"))
+                    .orElse(null);
             if (damaged == null || !polledProcesses.contains(server.getProcess())) {
                 continue;
             }
             if (!server.getFeedInterceptor().hasAltered()) {
                 throw new AssertionError("an intact copy is reported as damaged: " + damaged);
             }
-            cluster.getTrace().countEvent(ShardCounter.DAMAGED_COPY_RESTARTED);
-            server.restart();
+            if (damagedProcesses.add(server.getProcess())) {
+                cluster.getTrace().countEvent(ShardCounter.DAMAGED_COPY_REPORTED);
+            }
         }
     }
 

@@ -113,16 +113,6 @@ public final class CutCatalog {
     }
 
     /** Returns whether {@link #getUnconfirmedCuts} has the cut at {@code position}. */
-    /** Returns up to {@code count} of the newest retained cuts, without I/O. */
-    List<CutInfo> listNewestInMemory(int count) {
-        return Stream.iterate(
-                        retainedCuts.getFloor(Long.MAX_VALUE),
-                        Objects::nonNull,
-                        cut -> retainedCuts.getFloor(cut.position() - 1))
-                .limit(count)
-                .toList();
-    }
-
     public boolean isUnconfirmed(long position) {
         return unconfirmedCuts.get(position) != null;
     }

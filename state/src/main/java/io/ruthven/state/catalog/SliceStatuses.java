@@ -2,17 +2,14 @@ package io.ruthven.state.catalog;
 
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.RegisterShard;
-import io.ruthven.protocol.slice.SliceStatus;
+import io.ruthven.protocol.wire.SliceStatus;
 import io.ruthven.protocol.wire.Watermark;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.stream.Stream;
 
 /** Answers the query for a {@link SliceStatus}. */
 public final class SliceStatuses {
-    private static final int RECENT_CUT_COUNT = 3;
-    private static final long RECENT_CUT_AGE_MICROS = 60_000_000;
 
     private SliceStatuses() {}
 
@@ -29,9 +26,10 @@ public final class SliceStatuses {
                 shards.getMap(),
                 durability.getStablePosition(),
                 durability.getHistoryStart(),
-                findOldestPosition(cuts.getUnconfirmedCuts().stream()),
-                findOldestPosition(cuts.listNewestInMemory(RECENT_CUT_COUNT).stream()
-                        .filter(cut -> log.getTimestampMicros() - cut.timestampMicros() < RECENT_CUT_AGE_MICROS)),
+                cuts.getUnconfirmedCuts().stream()
+                        .mapToLong(CutInfo::position)
+                        .min()
+                        .orElse(Long.MAX_VALUE),
                 durability.getDrainedIds(),
                 slices.stream()
                         .map(slice -> durability.getCopyState(slice, shardId))
@@ -49,9 +47,5 @@ public final class SliceStatuses {
 
     private static Watermark getWatermark(LogState log, long position) {
         return new Watermark(position, log.getTermAt(position));
-    }
-
-    private static long findOldestPosition(Stream<CutInfo> cuts) {
-        return cuts.mapToLong(CutInfo::position).min().orElse(Long.MAX_VALUE);
     }
 }

@@ -3,6 +3,7 @@ package io.ruthven.server.sequencer.admission;
 import io.ruthven.client.config.ShardTopology;
 import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.CheckpointSlices;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.Feature;
@@ -14,6 +15,7 @@ import io.ruthven.server.sequencer.apply.Applier;
 import io.ruthven.server.sequencer.apply.EntryPayload;
 import io.ruthven.server.settings.SequencerSettings;
 import io.ruthven.state.StateMachine;
+import io.ruthven.state.catalog.ShardCatalog;
 import io.ruthven.storage.log.SegmentedLog;
 import java.util.List;
 import java.util.Objects;
@@ -30,6 +32,7 @@ public final class InternalCommandProposer {
     private final Applier applier;
     private final Proposals proposals;
     private final CheckpointSchedule schedule;
+    private final SliceCheckpointSchedule sliceSchedule;
     private final ShardTopology topology;
     private final Clock clock;
     private final RandomGenerator random;
@@ -54,6 +57,7 @@ public final class InternalCommandProposer {
         this.proposals = proposals;
         schedule = new CheckpointSchedule(settings);
         clock = platform.getClock();
+        sliceSchedule = new SliceCheckpointSchedule(settings.checkpointCommandCount(), clock.getMonotonicNs());
         random = platform.getRandom();
         nextResendNs = clock.getMonotonicNs();
     }
@@ -83,8 +87,15 @@ public final class InternalCommandProposer {
         if (isOutstanding || !applier.isCurrentLeader()) {
             return;
         }
+        ShardCatalog shards = applier.getState().findShardCatalog();
+        CheckpointSlices sliceCheckpoint = shards == null
+                ? null
+                : sliceSchedule.pollCommand(
+                        shards.getDurability(), applier.getWatermark().position(), clock.getMonotonicNs());
         if (!applier.isReadyToLead() || commonVersion > applier.getState().getVersion()) {
             proposeGenesis(commonVersion);
+        } else if (sliceCheckpoint != null && !schedule.isWriting()) {
+            proposeCommands(sliceCheckpoint);
         } else if (schedule.isDue(
                         applier.getWatermark().position(), log.getBytesAfter(checkpointIndex), clock.getMonotonicNs())
                 || (!schedule.isWriting() && applier.getState().isCheckpointDue())) {

@@ -1,8 +1,10 @@
-package io.ruthven.protocol.slice;
+package io.ruthven.protocol.wire;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
-import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.protocol.slice.CopyState;
+import io.ruthven.protocol.slice.SliceFile;
+import io.ruthven.protocol.slice.SliceMap;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param probedTerm the term at the position that the query named, or 0 if the log is shorter
  * @param incarnation that of the server's registration, or all zeros
  * @param oldestUnconfirmedCut a position, or {@link Long#MAX_VALUE} without such a cut
- * @param oldestRecentCut likewise for the newest three cuts of the last minute, which a client may still download
  * @param copies those of the server, in ascending order of slice
  * @param checkpoints in ascending order
  */
@@ -25,7 +26,6 @@ public record SliceStatus(
         long stablePosition,
         long historyStart,
         long oldestUnconfirmedCut,
-        long oldestRecentCut,
         List<Integer> drainedIds,
         List<CopyState> copies,
         List<Checkpoint> checkpoints) {
@@ -43,7 +43,7 @@ public record SliceStatus(
         }
 
         private void encode(ByteWriter writer) {
-            writer.writeVarLong(watermark.position()).writeVarLong(watermark.term());
+            watermark.encode(writer);
             writer.writeBoolean(isRetained).writeList(files, SliceFile::encode);
         }
 
@@ -53,10 +53,10 @@ public record SliceStatus(
     }
 
     public void encode(ByteWriter writer) {
-        writer.writeVarLong(watermark.position()).writeVarLong(watermark.term());
+        watermark.encode(writer);
         map.encode(writer.writeVarLong(probedTerm).writeUuid(incarnation));
         writer.writeVarLong(stablePosition).writeVarLong(historyStart);
-        writer.writeVarLong(oldestUnconfirmedCut).writeVarLong(oldestRecentCut);
+        writer.writeVarLong(oldestUnconfirmedCut);
         writer.writeList(drainedIds, (shardId, output) -> output.writeByte(shardId));
         writer.writeList(copies, CopyState::encode).writeList(checkpoints, Checkpoint::encode);
     }
@@ -67,7 +67,6 @@ public record SliceStatus(
                 reader.readVarLong(),
                 reader.readUuid(),
                 SliceMap.decode(reader),
-                reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readVarLong(),

@@ -1,0 +1,245 @@
+package io.ruthven.shard;
+
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.feed.FeedListener;
+import io.ruthven.client.feed.FeedSubscription;
+import io.ruthven.protocol.cut.PartPool;
+import io.ruthven.protocol.feed.FeedPage;
+import io.ruthven.protocol.slice.Slices;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Request.SubscribeToFeed;
+import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.protocol.wire.Response.Failure;
+import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.rows.cut.PieceRenderer;
+import io.ruthven.rows.slice.Slice;
+import io.ruthven.rows.slice.SliceSnapshot;
+import io.ruthven.runtime.EventLoop;
+import io.ruthven.server.cut.PieceSource.HeldPiece;
+import io.ruthven.shard.SliceCopies.Copy;
+import io.ruthven.shard.extension.EventTask;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Renders the pieces of a cut that the server no longer keeps, on request. It replays temporary copies from the server's
+ * own files, one batch of slices at a time, so that no second table is in memory. Runs on the client's loop.
+ */
+final class PieceRebuilder {
+    private static final Logger LOG = LoggerFactory.getLogger(PieceRebuilder.class);
+
+    /** Collects the requests of one download, because each batch makes a voter scan the history. */
+    private static final long BATCH_DELAY_NS = 20_000_000;
+
+    private static final long KEPT_PIECE_TIMEOUT_NS = 60_000_000_000L;
+    private static final int MAX_WAITING_COUNT = 4 * Slices.BUCKET_COUNT;
+    private static final int RENDER_THREAD_COUNT = 2;
+    private static final int MAX_QUEUED_PAGE_COUNT = 2;
+
+    private record PieceKey(long position, int slice) {}
+
+    private final RuthvenClient client;
+    private final EventLoop loop;
+    private final SliceCopies threads;
+    private final CopyManager copies;
+
+    /** Not that of new cuts, which must not wait for old ones. */
+    private final PieceRenderer renderer;
+
+    private final int shardId;
+
+    /** Limits both the temporary copies of a batch and the kept pieces. */
+    private final long maxBytes;
+
+    // Both are in the order of the first request.
+    private final Map<PieceKey, CompletableFuture<HeldPiece>> waitingPieces = new LinkedHashMap<>();
+    private final Map<PieceKey, HeldPiece> keptPieces = new LinkedHashMap<>();
+    private boolean isRunning;
+
+    PieceRebuilder(FeedApplier.Context context, CopyManager copies, long maxBytes) {
+        this.copies = copies;
+        this.maxBytes = maxBytes;
+        client = context.link().getClient();
+        loop = client.getLoop();
+        threads = context.threads();
+        renderer = new PieceRenderer(
+                client.getPlatform().startLowPriorityPool("rebuild", RENDER_THREAD_COUNT),
+                RENDER_THREAD_COUNT,
+                new PartPool(0),
+                client.getPlatform()::yieldCore);
+        shardId = context.link().getRegistration().shardId();
+    }
+
+    /** Requires that the log has {@code position}. The future completes on the loop. */
+    CompletableFuture<HeldPiece> rebuildPiece(long position, int slice) {
+        PieceKey key = new PieceKey(position, slice);
+        HeldPiece kept = keptPieces.get(key);
+        if (kept != null) {
+            return CompletableFuture.completedFuture(kept);
+        }
+        if (waitingPieces.size() >= MAX_WAITING_COUNT && !waitingPieces.containsKey(key)) {
+            return CompletableFuture.failedFuture(createFailure(
+                    ErrorCode.OVERLOADED, "is rebuilding " + MAX_WAITING_COUNT + " pieces, which is the limit"));
+        }
+        if (!isRunning) {
+            isRunning = true;
+            loop.schedule(BATCH_DELAY_NS, this::startBatch);
+        }
+        return waitingPieces.computeIfAbsent(key, absent -> new CompletableFuture<>());
+    }
+
+    /** Adds the slices that are not yet requested, as far as they fit: a download asks for only a few at a time. */
+    private void startBatch() {
+        if (waitingPieces.isEmpty()) {
+            isRunning = false;
+            return;
+        }
+        long position = waitingPieces.keySet().iterator().next().position;
+        List<Integer> candidates = Stream.concat(
+                        waitingPieces.keySet().stream()
+                                .filter(key -> key.position == position)
+                                .map(PieceKey::slice),
+                        copies.listRankedSlices().stream())
+                .distinct()
+                .filter(slice -> !keptPieces.containsKey(new PieceKey(position, slice)))
+                .toList();
+        List<Integer> slices = new ArrayList<>();
+        long byteCount = 0;
+        for (int slice : candidates) {
+            Copy served = copies.findServedCopy(slice);
+            byteCount += served == null ? 0 : served.getByteCount();
+            if (byteCount > maxBytes && !slices.isEmpty()) {
+                break;
+            }
+            slices.add(slice);
+            waitingPieces.putIfAbsent(new PieceKey(position, slice), new CompletableFuture<>());
+        }
+        copies.getLoader().loadEarlierCopies(slices, position, batch -> new Replay(position, slices, batch).start());
+    }
+
+    private void keepPiece(PieceKey key, HeldPiece piece) {
+        keptPieces.put(key, piece);
+        Objects.requireNonNull(waitingPieces.remove(key)).complete(piece);
+        loop.schedule(KEPT_PIECE_TIMEOUT_NS, () -> releasePiece(key, piece));
+    }
+
+    private void releasePiece(PieceKey key, HeldPiece piece) {
+        if (keptPieces.remove(key, piece)) {
+            piece.piece().release();
+        }
+    }
+
+    private void evictPieces() {
+        long byteCount = keptPieces.values().stream()
+                .mapToLong(kept -> kept.piece().getByteCount())
+                .sum();
+        while (byteCount > maxBytes) {
+            Map.Entry<PieceKey, HeldPiece> oldest =
+                    keptPieces.entrySet().iterator().next();
+            byteCount -= oldest.getValue().piece().getByteCount();
+            releasePiece(oldest.getKey(), oldest.getValue());
+        }
+    }
+
+    private RequestFailedException createFailure(ErrorCode code, String predicate) {
+        return new RequestFailedException(code, "shard server " + shardId + " " + predicate);
+    }
+
+    /** One batch, from its bases to the cut. */
+    private final class Replay implements FeedListener, EventTask {
+        private final long position;
+        private final List<Integer> slices;
+        private final Watermark start;
+        private final Map<Integer, Copy> temporaryCopies = new TreeMap<>();
+        private final Map<Integer, SliceSnapshot> snapshots = new ConcurrentSkipListMap<>();
+        private @Nullable FeedSubscription subscription;
+        private int queuedPageCount;
+        private long term;
+
+        Replay(long position, List<Integer> slices, CopyLoader.Batch batch) {
+            this.position = position;
+            this.slices = slices;
+            start = batch.start();
+            batch.copies().forEach(copy -> temporaryCopies.put(copy.slice, copy));
+        }
+
+        void start() {
+            if (temporaryCopies.isEmpty() || start.position() >= position) {
+                finishBatch(ErrorCode.CUT_EXPIRED, "has no slice file before cut " + position);
+                return;
+            }
+            LOG.info(
+                    "Rebuilding {} slices of cut {} from position {}",
+                    temporaryCopies.size(),
+                    position,
+                    start.position());
+            SubscribeToFeed request =
+                    new SubscribeToFeed(start, threads.getSliceCount(), List.copyOf(temporaryCopies.keySet()));
+            subscription = FeedSubscription.start(client, loop, request, shardId, this);
+        }
+
+        @Override
+        public boolean onPage(FeedPage page) {
+            FeedSubscription feed = Objects.requireNonNull(subscription);
+            if (page.position() < position) {
+                threads.applyPage(temporaryCopies, page, List.of(), () -> {
+                    if (queuedPageCount-- == MAX_QUEUED_PAGE_COUNT) {
+                        feed.resume();
+                    }
+                });
+                return ++queuedPageCount < MAX_QUEUED_PAGE_COUNT;
+            }
+            feed.close();
+            if (page.position() == position && FeedApplier.isCut(page)) {
+                term = page.term();
+                threads.applyPage(temporaryCopies, page, List.of(this), this::finishEvent);
+            } else {
+                finishBatch(ErrorCode.CUT_EXPIRED, "finds no cut at position " + position);
+            }
+            return false;
+        }
+
+        @Override
+        public void onFailure(Failure failure) {
+            finishBatch(ErrorCode.CUT_EXPIRED, "cannot rebuild cut " + position + ": " + failure.message());
+        }
+
+        @Override
+        public void visitCopy(int slice, Slice copy) {
+            snapshots.put(slice, copy.takeSnapshot());
+        }
+
+        @Override
+        public void finishEvent() {
+            evictPieces();
+            snapshots.forEach((slice, snapshot) ->
+                    keepPiece(new PieceKey(position, slice), new HeldPiece(term, renderer.renderSlice(snapshot))));
+            finishBatch(ErrorCode.UNAVAILABLE, "has failed to rebuild a slice of cut " + position);
+        }
+
+        /** Fails the requests of the batch that have no piece. The next batch follows the render, which frees the pages. */
+        private void finishBatch(ErrorCode code, String predicate) {
+            temporaryCopies.values().forEach(threads::discardCopy);
+            for (int slice : slices) {
+                CompletableFuture<HeldPiece> result = waitingPieces.remove(new PieceKey(position, slice));
+                if (result != null) {
+                    result.completeExceptionally(createFailure(code, predicate));
+                }
+            }
+            var unused = CompletableFuture.allOf(keptPieces.values().stream()
+                            .map(kept -> kept.piece().getContents().toCompletableFuture())
+                            .toArray(CompletableFuture<?>[]::new))
+                    .whenComplete((ignored, failure) -> loop.execute(PieceRebuilder.this::startBatch));
+        }
+    }
+}
