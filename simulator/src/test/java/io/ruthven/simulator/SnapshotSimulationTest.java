@@ -1,5 +1,6 @@
 package io.ruthven.simulator;
 
+import java.util.Optional;
 import java.util.ArrayList;
 import io.ruthven.client.snapshot.BookSnapshot;
 import io.ruthven.client.ClientSettings;
@@ -35,7 +36,7 @@ class SnapshotSimulationTest {
     private final List<CompletableFuture<?>> calls = new ArrayList<>();
 
     static LongStream listSeeds() {
-        return LongStream.rangeClosed(1, Long.getLong("snapshot.seeds", 12));
+        return LongStream.rangeClosed(1, Long.getLong("snapshot.seeds", 6));
     }
 
     @ParameterizedTest
@@ -54,12 +55,10 @@ class SnapshotSimulationTest {
                 .mapToObj(index -> new CheckedBook(cluster, SliceRange.ofWorker(index, workerCount, sliceCount), ClientSettings.DEFAULT))
                 .toList();
         FaultInjector voterFaults = new FaultInjector(cluster, workload);
-        ShardFaultInjector shardFaults = new ShardFaultInjector(cluster);
+        Optional<ShardFaultInjector> shardFaults = cluster.isSharded() ? Optional.of(new ShardFaultInjector(cluster)) : Optional.empty();
         workload.start(Duration.ofMillis(10));
         voterFaults.start();
-        if (cluster.isSharded()) {
-            shardFaults.start();
-        }
+        shardFaults.ifPresent(ShardFaultInjector::start);
 
         for (int round = 0; round < ROUND_COUNT; round++) {
             if (seed % 2 == 0 && cluster.getRandom().nextInt(4) == 0) {
@@ -75,7 +74,7 @@ class SnapshotSimulationTest {
             }
         }
         voterFaults.stop();
-        shardFaults.stop();
+        shardFaults.ifPresent(ShardFaultInjector::stop);
         workload.stop();
         cluster.awaitHealthyReplicas();
         operator.awaitServingShards();

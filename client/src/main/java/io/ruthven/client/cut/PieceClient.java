@@ -142,6 +142,12 @@ public final class PieceClient {
                         : new SourceSet(
                                 selectKnownCopies(position, pieceIndex - CutRoot.FIRST_SLICE_PIECE, rankedIds),
                                 Slices.COPY_COUNT),
+                map.shardIdsBySlice().stream()
+                        .flatMap(List::stream)
+                        .distinct()
+                        .filter(listServerIds()::contains)
+                        .sorted()
+                        .toList(),
                 scheduler.computeRoundTimeoutNs(isNew),
                 scheduler.getTimeoutNs());
         PieceDownload download =
@@ -156,8 +162,7 @@ public final class PieceClient {
 
     private List<Integer> selectKnownCopies(long position, int slice, List<List<Integer>> rankedIds) {
         List<Integer> shardIds = new ArrayList<>(rankedIds.get(slice));
-        shardIds.retainAll(
-                streams.getServers().stream().map(CutDownload.Replica::id).toList());
+        shardIds.retainAll(listServerIds());
         if (shardIds.isEmpty()) {
             throw new CutFailedException(
                     position,
@@ -166,5 +171,9 @@ public final class PieceClient {
                             + ", of which this client's configuration lists none");
         }
         return shardIds;
+    }
+
+    private List<Integer> listServerIds() {
+        return streams.getServers().stream().map(CutDownload.Replica::id).toList();
     }
 }

@@ -1,5 +1,6 @@
 package io.ruthven.client.cut;
 
+import java.util.Collection;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.cut.CutPart;
@@ -46,6 +47,7 @@ final class PieceDownload implements Download {
      *
      * @param knownHash the confirmed hash of the only piece, or null to verify the pieces against the root
      * @param pieceSources creates the sources of a piece, given its index
+     * @param relayIds the shard servers that relay the header and reference pieces
      * @param roundTimeoutNs the first wait without progress after which more servers are asked
      * @param timeoutNs the longest wait without progress
      */
@@ -56,6 +58,7 @@ final class PieceDownload implements Download {
             @Nullable PieceHash knownHash,
             SourceSet rootSources,
             IntFunction<SourceSet> pieceSources,
+            List<Integer> relayIds,
             long roundTimeoutNs,
             long timeoutNs) {}
 
@@ -95,7 +98,8 @@ final class PieceDownload implements Download {
         linkMonitor = new LinkMonitor(
                 servers.stream().flatMap(server -> server.streams().stream()).toList());
         for (int pieceIndex : plan.pieceIndexes) {
-            transfers.put(pieceIndex, new PieceTransfer(pieceIndex, plan.pieceSources.apply(pieceIndex), cache));
+            RelayStripes relays = new RelayStripes(pieceIndex < CutRoot.FIRST_SLICE_PIECE ? plan.relayIds : List.of());
+            transfers.put(pieceIndex, new PieceTransfer(pieceIndex, plan.pieceSources.apply(pieceIndex), relays, cache));
         }
     }
 
@@ -165,12 +169,12 @@ final class PieceDownload implements Download {
         if (hashes != null) {
             for (ServerLink link : links.values()) {
                 List.copyOf(link.getOpenRequests()).forEach(link::closeRequest);
-                transfers.values().forEach(link::addCandidate);
             }
         }
         for (PieceTransfer transfer : transfers.values()) {
             if (!transfer.hasAllParts()) {
                 transfer.startRound(hashes != null);
+                links.values().forEach(link -> link.addCandidate(transfer));
                 requestLayouts(transfer);
             }
         }
@@ -258,7 +262,7 @@ final class PieceDownload implements Download {
         int generation = transfer.getGeneration();
         link.selectNextStream()
                 .sendRequest(
-                        new GetPieceLayout(watermark, transfer.getPieceIndex()),
+                        transfer.createLayoutRequest(watermark),
                         response -> onLayout(link, transfer, generation, response));
     }
 
@@ -267,6 +271,10 @@ final class PieceDownload implements Download {
                 || transfer.isVerified()
                 || generation != transfer.getGeneration()
                 || !transfer.getSources().isActive(link.getServerId())) {
+            return;
+        }
+        if (response instanceof Response.Done && transfer.tryReusePrevious()) {
+            verifyPiece(transfer);
             return;
         }
         PieceLayout layout;
@@ -283,10 +291,11 @@ final class PieceDownload implements Download {
             lastProgressNs = clockNs.getAsLong();
         }
         transfer.addLayout(link.getServerId(), layout);
-        link.addCandidate(transfer);
+        Collection<ServerLink> senders = transfer.usesRelays() ? links.values() : List.of(link);
+        senders.forEach(sender -> sender.addCandidate(transfer));
         verifyPiece(transfer);
         requestLayouts(transfer);
-        fillWindows(link);
+        senders.forEach(this::fillWindows);
     }
 
     private void requestPart(ServerLink link, PieceTransfer transfer, int partIndex) {
@@ -329,10 +338,10 @@ final class PieceDownload implements Download {
         }
         PieceTransfer transfer = request.transfer;
         if (request.isNeeded()) {
-            links.values().forEach(other -> other.addCandidate(transfer));
             if (transfer.isReady(link.getServerId())) {
                 dropServer(link, transfer, toFailure(link.getServerId(), response, createUnexpected(response)));
             }
+            links.values().forEach(other -> other.addCandidate(transfer));
         }
         links.values().forEach(this::fillWindows);
     }
@@ -377,7 +386,7 @@ final class PieceDownload implements Download {
             return;
         }
         for (PieceTransfer next = link.findNextPiece(); next != null; next = link.findNextPiece()) {
-            requestPart(link, next, next.findUnrequestedIndex());
+            requestPart(link, next, next.findUnrequestedIndex(link.getServerId()));
         }
         if (hashes != null && link.hasIdleStream()) {
             repeatOverdueRequests(link);
@@ -396,6 +405,9 @@ final class PieceDownload implements Download {
                         && request.transfer.isReady(idle.getServerId())
                         && !idle.hasRequest(request.transfer, request.partIndex)) {
                     request.isRepeated = true;
+                    if (request.transfer.tryDropSlowRelay(other.getServerId())) {
+                        links.values().forEach(link -> link.addCandidate(request.transfer));
+                    }
                     requestPart(idle, request.transfer, request.partIndex);
                     if (!idle.hasIdleStream()) {
                         return;

@@ -1,5 +1,7 @@
 package io.ruthven.client.cut;
 
+import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.cut.CutPart;
 import io.ruthven.protocol.cut.CutPiece;
 import io.ruthven.protocol.cut.CutRoot;
@@ -22,11 +24,20 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Only a whole piece can be checked, so a mismatch does not tell which server sent the wrong part. The transfer then
  * starts a new generation with one server at a time, and keeps the earlier parts whose hashes that server lists.
+ *
+ * <p>Parts of the voters' pieces come through {@link RelayStripes} in the first generation, unless few are missing.
  */
 final class PieceTransfer {
+    /** A voter itself sends this many parts, such as the header or those of a few new instruments. */
+    private static final int MAX_DIRECT_PART_COUNT = 2;
+
     private final int pieceIndex;
     private final SourceSet sources;
     private final PartCache cache;
+    private final RelayStripes relays;
+
+    /** The piece of the last download, if this one is probably equal. */
+    private final PartCache.@Nullable HashedPiece previous;
 
     /** The servers that have sent a layout in this generation, and can therefore be asked for parts. */
     private final Set<Integer> readyIds = new HashSet<>();
@@ -39,12 +50,15 @@ final class PieceTransfer {
     private @Nullable CutPart[] parts = new CutPart[0];
     private int[] openCounts = {};
     private boolean hasLayout;
+    private boolean isUnchanged;
     private int presentCount;
     private int generation;
     private int mismatchCount;
     private @Nullable CutPiece verifiedPiece;
 
-    PieceTransfer(int pieceIndex, SourceSet sources, PartCache cache) {
+    PieceTransfer(int pieceIndex, SourceSet sources, RelayStripes relays, PartCache cache) {
+ this.relays = relays;
+ previous = pieceIndex == CutRoot.REFERENCE_PIECE ? cache.findReference() : null;
         this.pieceIndex = pieceIndex;
         this.sources = sources;
         this.cache = cache;
@@ -93,21 +107,50 @@ final class PieceTransfer {
     }
 
     boolean isReady(int serverId) {
-        return readyIds.contains(serverId);
+        return relays.isActive() ? relays.hasRelay(serverId) : readyIds.contains(serverId);
+    }
+
+    boolean usesRelays() {
+        return relays.isActive();
+    }
+
+    Request createLayoutRequest(Watermark cut) {
+        return previous != null && generation == 0
+                ? new Request.GetChangedLayout(cut, pieceIndex, previous.hash())
+                : new Request.GetPieceLayout(cut, pieceIndex);
+    }
+
+    /** Takes all parts from the last download, because a server has the same hash. Returns false if none was offered. */
+    boolean tryReusePrevious() {
+        if (previous == null || generation > 0) {
+            return false;
+        }
+        if (!hasLayout) {
+            hasLayout = true;
+            isUnchanged = true;
+            parts = previous.piece().parts().toArray(CutPart[]::new);
+            presentCount = parts.length;
+        }
+        return true;
     }
 
     boolean isMissing(int partIndex) {
         return parts[partIndex] == null;
     }
 
-    /** Returns the lowest part that is neither present nor requested, or -1. */
-    int findUnrequestedIndex() {
-        return unrequestedIndexes.nextSetBit(0);
+    /** Returns the lowest part for {@code serverId} that is neither present nor requested, or -1. */
+    int findUnrequestedIndex(int serverId) {
+        int index = unrequestedIndexes.nextSetBit(0);
+        while (index >= 0 && relays.isActive() && relays.selectRelay(index) != serverId) {
+            index = unrequestedIndexes.nextSetBit(index + 1);
+        }
+        return index;
     }
 
     void addLayout(int serverId, PieceLayout layout) {
         int partCount = layout.partHashes().size();
-        if (!hasLayout) {
+        boolean isFirstLayout = !hasLayout;
+        if (isFirstLayout) {
             hasLayout = true;
             parts = new CutPart[partCount];
             openCounts = new int[partCount];
@@ -128,6 +171,14 @@ final class PieceTransfer {
                 }
             }
         }
+        if (isFirstLayout && generation == 0 && parts.length - presentCount > MAX_DIRECT_PART_COUNT) {
+            relays.activateRelays();
+        }
+    }
+
+    /** Moves the other parts of {@code serverId} to other relays, if it is one. Returns whether it has. */
+    boolean tryDropSlowRelay(int serverId) {
+        return relays.tryDropSlowRelay(serverId);
     }
 
     void openRequest(int partIndex) {
@@ -147,6 +198,9 @@ final class PieceTransfer {
     }
 
     void dropServer(int serverId, Failure failure) {
+        if (relays.tryDropRelay(serverId)) {
+            return;
+        }
         readyIds.remove(serverId);
         sources.dropServer(serverId, failure);
         if (generation > 0) {
@@ -156,8 +210,11 @@ final class PieceTransfer {
 
     /** Responds to a stall by asking one more server, or after a mismatch the next one. */
     void startRound(boolean areLayoutsOverdue) {
+        if (areLayoutsOverdue) {
+            relays.recordStall();
+        }
         if (generation == 0) {
-            sources.startRound(serverId -> areLayoutsOverdue && !isReady(serverId));
+            sources.startRound(serverId -> areLayoutsOverdue && !readyIds.contains(serverId));
         } else {
             sources.readmitDroppedServers();
             startGeneration();
@@ -167,6 +224,10 @@ final class PieceTransfer {
     /** Compares the piece with {@code expectedHash} if it is complete. Returns false, having discarded it, if they differ. */
     boolean verifyIfComplete(PieceHash expectedHash) {
         if (isVerified() || !hasAllParts()) {
+            return true;
+        }
+        if (isUnchanged && previous != null && previous.hash().equals(expectedHash)) {
+            verifiedPiece = previous.piece();
             return true;
         }
         CutPiece piece = new CutPiece(listPresentParts());
@@ -198,6 +259,8 @@ final class PieceTransfer {
         }
         generation++;
         hasLayout = false;
+        isUnchanged = false;
+        relays.deactivateRelays();
         parts = new CutPart[0];
         presentCount = 0;
         unrequestedIndexes.clear();

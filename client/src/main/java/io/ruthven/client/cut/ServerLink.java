@@ -81,7 +81,7 @@ final class ServerLink {
     PieceTransfer findNextPiece() {
         while (!candidates.isEmpty() && openCounts[findLeastBusyStream()] < WINDOW) {
             PieceTransfer first = candidates.first();
-            if (first.isReady(serverId) && first.findUnrequestedIndex() >= 0) {
+            if (first.isReady(serverId) && first.findUnrequestedIndex(serverId) >= 0) {
                 return first;
             }
             candidates.remove(first);

@@ -1,5 +1,11 @@
 package io.ruthven.client.cut;
 
+import java.math.BigDecimal;
+import io.ruthven.protocol.cut.CutPiece;
+import io.ruthven.protocol.command.Mark;
+import io.ruthven.protocol.cut.PieceSection;
+import io.ruthven.protocol.cut.SectionWriter;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -40,6 +46,7 @@ class PieceDownloadTest {
     private static final int PART_COUNT =
             PIECES.pieces().stream().mapToInt(piece -> piece.parts().size()).sum();
     private static final List<Integer> VOTER_IDS = List.of(1, 2, 3);
+    private static final int MARK_PART_COUNT = 48;
     private static final long MILLISECOND_NS = 1_000_000;
 
     private record Event(long timeNs, long sequence, Runnable action) {}
@@ -49,12 +56,14 @@ class PieceDownloadTest {
         long serviceNs = MILLISECOND_NS;
         long idleNs;
         int partCount;
+        int referencePartCount;
         BiFunction<Request, Response, List<Response>> fault = (request, response) -> List.of(response);
 
         @Override
         public void sendRequest(Request request, Consumer<Response> callback) {
             boolean isPart = request instanceof Request.GetPiecePart;
             partCount += isPart ? 1 : 0;
+ referencePartCount += request instanceof Request.GetPiecePart part && part.pieceIndex() == CutRoot.REFERENCE_PIECE ? 1 : 0;
             idleNs = Math.max(idleNs, nowNs) + (isPart ? serviceNs : 0);
             long timeNs = request instanceof Request.GetCutRoot ? Math.max(nowNs, confirmationNs) : idleNs;
             for (Response response : fault.apply(request, answerRequest(request))) {
@@ -72,6 +81,8 @@ class PieceDownloadTest {
     private long eventCount;
     private long confirmationNs;
     private boolean listsHashes;
+    private TestPieces pieces = PIECES;
+    private List<Integer> relayIds = List.of();
 
     PieceDownloadTest() {
         IntStream.rangeClosed(1, 7).forEach(id -> servers.put(id, new Server()));
@@ -214,7 +225,74 @@ class PieceDownloadTest {
             });
             test.assertDownloads(ALL, 1 + random.nextInt(3));
             test.assertDownloads(ALL, 3);
+            test.setRelayedMarks(1);
+            test.assertDownloads(ALL, 3);
+            test.assertDownloads(ALL, 3);
         }
+    }
+
+    @Test
+    void unchangedReferencePieceCostsNoLayoutAndNoPart() {
+        setRelayedMarks(1);
+        assertDownloads(ALL, 3);
+        List<Response> responses = new ArrayList<>();
+        servers.values().forEach(server -> {
+            server.referencePartCount = 0;
+            server.fault = (request, response) -> {
+                if (request instanceof Request.GetChangedLayout) {
+                    responses.add(response);
+                }
+                return List.of(response);
+            };
+        });
+
+        assertDownloads(ALL, 3);
+
+        assertThat(responses).containsOnly(new Response.Done());
+        assertThat(servers.values()).allMatch(server -> server.referencePartCount == 0);
+    }
+
+    @Test
+    void shardServersRelayEqualSharesOfAChangedReferencePiece() {
+        confirmationNs = 50 * MILLISECOND_NS;
+        setRelayedMarks(1);
+        assertDownloads(new SliceRange(0, 0), 3);
+        setRelayedMarks(2);
+        confirmationNs = nowNs + 50 * MILLISECOND_NS;
+        assertDownloads(new SliceRange(0, 0), 3);
+
+        assertThat(VOTER_IDS).allMatch(id -> servers.get(id).referencePartCount == 0);
+        assertThat(relayIds).allMatch(id -> servers.get(id).referencePartCount == 2 * MARK_PART_COUNT / 4);
+    }
+
+    @Test
+    void otherRelaysTakeOverFromASilentOneAndVotersFromAll() {
+        setRelayedMarks(1);
+        servers.get(4).fault = (request, response) -> List.of();
+        assertDownloads(ALL, 3);
+        assertThat(nowNs).isLessThan(60 * MILLISECOND_NS);
+        assertThat(VOTER_IDS).allMatch(id -> servers.get(id).referencePartCount == 0);
+
+        setRelayedMarks(2);
+        relayIds.forEach(id -> servers.get(id).fault = (request, response) ->
+                request instanceof Request.GetPiecePart part && part.pieceIndex() == CutRoot.REFERENCE_PIECE
+                        ? List.of(new Response.Failure(ErrorCode.UNAVAILABLE, "no source"))
+                        : List.of(response));
+        assertDownloads(ALL, 3);
+    }
+
+    /** Gives the cut a reference piece of many parts, all of which depend on {@code price}. */
+    private void setRelayedMarks(int price) {
+        relayIds = List.of(4, 5, 6, 7);
+        List<Mark> marks = IntStream.iterate(1, id -> id + 1)
+                .filter(CutPiece::endsPart)
+                .limit(MARK_PART_COUNT)
+                .mapToObj(id -> new Mark(id, BigDecimal.valueOf(price)))
+                .toList();
+        List<CutPiece> all = new ArrayList<>(PIECES.pieces());
+        all.set(CutRoot.REFERENCE_PIECE,
+                new CutPiece(SectionWriter.encodeParts(PieceSection.MARKS, marks, Mark::instrumentId, Mark::encode)));
+        pieces = TestPieces.ofPieces(99, all, PIECES.root().slices().stream().map(slice -> (int) slice.summary().rowCount()).toList());
     }
 
     private void refuseRequests(ErrorCode code, int... serverIds) {
@@ -227,7 +305,7 @@ class PieceDownloadTest {
         try (Cut cut = runDownload(slices, copyCount).join()) {
             assertThat(Arrays.mismatch(
                             TestPieces.toFile(cut),
-                            TestPieces.toFile(PIECES.toCut().selectSlices(slices))))
+                            TestPieces.toFile(pieces.toCut().selectSlices(slices))))
                     .isEqualTo(-1);
         }
     }
@@ -250,6 +328,7 @@ class PieceDownloadTest {
                         null,
                         new SourceSet(VOTER_IDS, Math.min(2, copyCount)),
                         pieceIndex -> new SourceSet(listCopies(pieceIndex), copyCount),
+                        relayIds,
                         60 * MILLISECOND_NS,
                         10_000 * MILLISECOND_NS),
                 servers.entrySet().stream()
@@ -271,7 +350,7 @@ class PieceDownloadTest {
                 events.remove().action.run();
             }
         }
-        return download.getResult().thenApply(pieces -> pieces.assembleCut(slices, cache.getPool()));
+        return download.getResult().thenApply(verified -> verified.assembleCut(slices, cache.getPool()));
     }
 
     private static List<Integer> listCopies(int pieceIndex) {
@@ -287,21 +366,26 @@ class PieceDownloadTest {
 
     private Response answerRequest(Request request) {
         if (request instanceof Request.GetPiecePart part) {
-            List<CutPart> parts = PIECES.pieces().get(part.pieceIndex()).parts();
+            List<CutPart> parts = pieces.pieces().get(part.pieceIndex()).parts();
             return part.partIndex() < parts.size()
                     ? new Response.Data(parts.get(part.partIndex()).bytes())
                     : new Response.Failure(ErrorCode.NOT_FOUND, "no such part");
         }
+        if (request instanceof Request.GetChangedLayout layout) {
+            return layout.knownHash().equals(pieces.root().getPieceHash(layout.pieceIndex()))
+                    ? new Response.Done()
+                    : answerRequest(new Request.GetPieceLayout(layout.cut(), layout.pieceIndex()));
+        }
         if (request instanceof Request.GetPieceLayout layout) {
             ByteWriter writer = new ByteWriter();
-            new PieceLayout(PIECES.pieces().get(layout.pieceIndex()).parts().stream()
+            new PieceLayout(pieces.pieces().get(layout.pieceIndex()).parts().stream()
                             .map(part -> Optional.of(PieceHash.ofDigest(part.digest()))
                                     .filter(hash -> listsHashes))
                             .toList())
                     .encode(writer);
             return new Response.Data(writer.toByteArray());
         }
-        return new Response.Data(PIECES.root().toChecksummedBytes());
+        return new Response.Data(pieces.root().toChecksummedBytes());
     }
 
     /** Changes one byte. Where that is the part count of a layout without hashes, the layout stays well-formed. */
