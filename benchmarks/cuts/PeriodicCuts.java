@@ -1,4 +1,5 @@
 import io.ruthven.client.ClientSettings;
+import io.ruthven.client.snapshot.BookSnapshot;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.changes.LiveBook;
 import io.ruthven.client.config.ClusterConfig;
@@ -15,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Times cuts from request to verified delivery, on a cluster that another process loads. Arguments: CONFIG
- * INTERVAL_MS COUNT DESIGN..., where a design is download, format-2, live-book or raw=HOST:PORT,HOST:PORT. Designs alternate
+ * INTERVAL_MS COUNT DESIGN..., where a design is download, format-2, live-book, live-book-2, snapshot or raw=HOST:PORT,HOST:PORT. Designs alternate
  * within each interval. The system property warmUpCuts is the number of unmeasured cuts, after which the process
  * killPid, if set, is killed.
  */
@@ -70,14 +71,18 @@ final class PeriodicCuts {
             return () -> cuts.createCut(createRequestId(), "", CutRoot.FORMAT_VERSION)
                     .join();
         }
-        try (Cut first = cuts.createCut(createRequestId(), "").join()) {
+        int formatVersion = name.equals("live-book-2") || name.equals("snapshot") ? CutRoot.FORMAT_VERSION : cuts.getDefaultFormatVersion();
+        try (Cut first = cuts.createCut(createRequestId(), "", formatVersion).join()) {
             if (name.startsWith("raw=")) {
                 return new RawStreams(name.split("=")[1].split(","), first.getFileLength());
             }
-            if (!name.equals("live-book")) {
+            if (!List.of("live-book", "live-book-2", "snapshot").contains(name)) {
                 throw new IllegalArgumentException("unknown design " + name);
             }
             LiveBook book = client.getHistoryClient().startLiveBook(first);
+            if (name.equals("snapshot")) {
+                return () -> takeSnapshot(book);
+            }
             return () -> {
                 Cut cut = book.createCut(createRequestId(), "").join();
                 if (book.getVerifiedPosition() != cut.getPosition()) {
@@ -86,6 +91,17 @@ final class PeriodicCuts {
                 return cut;
             };
         }
+    }
+
+    private static AutoCloseable takeSnapshot(LiveBook book) {
+        BookSnapshot snapshot = book.createSnapshot(createRequestId()).join();
+        if (snapshot.isDownloaded()) {
+            System.out.println("the live book was behind and downloaded cut " + snapshot.getPosition());
+        }
+        return () -> {
+            snapshot.close();
+            snapshot.getConfirmation().join();
+        };
     }
 
     static RuthvenClient openClient(String configFile) throws IOException {
@@ -103,8 +119,7 @@ final class PeriodicCuts {
                 name,
                 sorted[sorted.length / 2],
                 sorted[sorted.length - 1],
-                Arrays.toString(
-                        Arrays.stream(durationsMs).mapToLong(Math::round).toArray()));
+                Arrays.stream(durationsMs).mapToObj("%.1f"::formatted).toList());
     }
 
     private static double[][] measureCuts(List<Design> designs, int cutCount, long stepNs) throws Exception {

@@ -8,7 +8,7 @@ import io.ruthven.client.ClientSettings;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import io.ruthven.protocol.cut.Cut;
-import io.ruthven.server.sequencer.apply.DivergenceException;
+import io.ruthven.client.snapshot.DivergenceException;
 import java.time.Duration;
 import org.junit.jupiter.params.provider.EnumSource;
 import io.ruthven.protocol.command.Fill;

@@ -6,7 +6,7 @@ import io.ruthven.client.snapshot.BookSnapshot;
 import io.ruthven.client.ClientSettings;
 import java.util.concurrent.CompletableFuture;
 import io.ruthven.protocol.cut.Cut;
-import io.ruthven.server.sequencer.apply.DivergenceException;
+import io.ruthven.client.snapshot.DivergenceException;
 import java.time.Duration;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.simulator.fault.FaultInjector;
