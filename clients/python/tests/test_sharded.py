@@ -62,8 +62,8 @@ def test_slices_add_up_to_the_whole_cut(cluster: LocalCluster, tmp_path: Path) -
         assert Cut.from_file(tmp_path / "half.cut", allow_slices=True).slices == range(3)
         with pytest.raises(ValueError, match="holds only slices 0-2 of 8"):
             Cut.from_file(tmp_path / "half.cut")
-        with pytest.raises(ValueError, match="needs a whole cut"):
-            LiveBook(client, halves[0])
+        with pytest.raises(ValueError, match="holds the slices of range"):
+            LiveBook(client, halves[0]).reload(whole)
         with pytest.raises(RequestError, match="slices 7-8 do not exist"):
             client.get_cut(whole.position, slices=range(7, 9))
 

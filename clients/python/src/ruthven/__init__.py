@@ -5,7 +5,9 @@ from ruthven.client import Client, PositionRow, Positions
 from ruthven.cut import Cut
 from ruthven.errors import ConfigError, CorruptCutError, DivergenceError, RequestError, RuthvenError, UnavailableError
 from ruthven.live_book import LiveBook
+from ruthven.receipts import SnapshotReceipt, combine_receipts
 from ruthven.records import Account, ExchangeRate, Instrument, Source
+from ruthven.snapshot import Snapshot
 
 __all__ = [
     "Account",
@@ -22,6 +24,9 @@ __all__ = [
     "Positions",
     "RequestError",
     "RuthvenError",
+    "Snapshot",
+    "SnapshotReceipt",
     "Source",
     "UnavailableError",
+    "combine_receipts",
 ]

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from ruthven._reader import Reader
 from ruthven.errors import CorruptCutError
+from ruthven.receipts import SliceSummary
 
 DIGEST_BYTES = 32
 _MIN_ENTRY_BYTES = 3
@@ -26,7 +27,10 @@ class Part(NamedTuple):
 
 
 class Contents(NamedTuple):
-    """A verified file. ``header`` has the fields that both formats share, and ``row_count`` covers all slices."""
+    """A verified file. ``header`` has the fields that both formats share, and ``row_count`` covers all slices.
+
+    Only format 2 has ``reference_hash``, and the ``summaries`` of ``slices``.
+    """
 
     position: int
     row_count: int
@@ -35,6 +39,8 @@ class Contents(NamedTuple):
     sections: dict[Section, list[Part]]
     slices: range
     slice_count: int
+    reference_hash: bytes = b""
+    summaries: tuple[SliceSummary, ...] = ()
 
 
 def read_parts(reader: Reader, directory: memoryview, location: str) -> list[memoryview]:

@@ -5,6 +5,7 @@ from hashlib import sha256
 from ruthven._contents import DIGEST_BYTES, Contents, Part, Section, open_part, read_parts
 from ruthven._reader import Reader
 from ruthven.errors import CorruptCutError
+from ruthven.receipts import SliceSummary
 
 _HEADER, _ATTRIBUTE_NAMES, _INSTRUMENTS, _SPLITS, _ACCOUNTS = 7, 8, 9, 10, 11
 _HEADER_CODES = (_HEADER, Section.SOURCES)
@@ -17,7 +18,6 @@ _CAPACITIES: dict[int, int] = {
     Section.ROWS: 16_384,
 }
 _MAX_SLICE_COUNT = 256
-_DIGEST_FIELD_BYTES = 16
 
 
 def verify_file(data: memoryview, reader: Reader) -> Contents:
@@ -34,7 +34,7 @@ def verify_file(data: memoryview, reader: Reader) -> Contents:
         raise CorruptCutError("the root does not match its checksum")
     if not slices or slices.stop > slice_count:
         raise CorruptCutError(f"the file names slices {slices.start}-{slices.stop - 1}, but the cut has {slice_count}")
-    if sum(slice_row_count for _, slice_row_count in slice_entries) != row_count:
+    if sum(summary.row_count for _, summary in slice_entries) != row_count:
         raise CorruptCutError(f"the row counts of the slices do not add up to {row_count}")
 
     header = _read_piece(data, reader, header_hash, _HEADER_CODES, "the header piece")
@@ -50,23 +50,25 @@ def verify_file(data: memoryview, reader: Reader) -> Contents:
         Section.ROWS: [],
     }
     for index in slices:
-        piece_hash, slice_row_count = slice_entries[index]
+        piece_hash, (slice_row_count, _, _) = slice_entries[index]
         piece = _read_piece(data, reader, piece_hash, _SLICE_CODES, f"slice {index}")
         if sum(part.entry_count for part in piece[Section.ROWS]) != slice_row_count:
             raise CorruptCutError(f"slice {index} does not have the {slice_row_count} rows of its summary")
         sections[Section.ACCOUNTS] += piece[_ACCOUNTS]
         sections[Section.ROWS] += piece[Section.ROWS]
     reader.require_end()
-    return Contents(position, row_count, root.hexdigest(), header[_HEADER][0].entries, sections, slices, slice_count)
+    summaries = tuple(slice_entries[index][1] for index in slices)
+    fields = header[_HEADER][0].entries
+    return Contents(
+        position, row_count, root.hexdigest(), fields, sections, slices, slice_count, bytes(reference_hash), summaries
+    )
 
 
-def _read_slice_entry(reader: Reader, index: int) -> tuple[memoryview, int]:
-    """Returns the hash of a slice's piece and its row count."""
+def _read_slice_entry(reader: Reader, index: int) -> tuple[memoryview, SliceSummary]:
+    """Returns the hash of a slice's piece and its summary."""
     if (stated_index := reader.read_unsigned(1)) != index:
         raise CorruptCutError(f"the root has slice {stated_index} at index {index}")
-    entry = reader.read_bytes(DIGEST_BYTES), reader.read_unsigned(8)
-    reader.read_bytes(_DIGEST_FIELD_BYTES)
-    return entry
+    return reader.read_bytes(DIGEST_BYTES), SliceSummary._make(reader.read_unsigned(8) for _ in SliceSummary._fields)
 
 
 def _read_piece(

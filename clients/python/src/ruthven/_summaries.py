@@ -21,7 +21,12 @@ class SummaryTracker:
     """Starts from a cut's ``summaries`` of ``slices``, and its ``rows`` in key order."""
 
     def __init__(
-        self, rows: pa.Table, instruments: Instruments, slices: range, slice_count: int, summaries: Sequence[SliceSummary]
+        self,
+        rows: pa.Table,
+        instruments: Instruments,
+        slices: range,
+        slice_count: int,
+        summaries: Sequence[SliceSummary],
     ) -> None:
         self._keys = _pack_keys(rows)
         self._slices, self._slice_count = slices, slice_count
@@ -43,8 +48,12 @@ class SummaryTracker:
         row_counts = self._sum_slices(created, np.ones_like(created)) - self._sum_slices(deleted, np.ones_like(deleted))
         memberships = self._sum_membership(created) - self._sum_membership(deleted)
         self.summaries = tuple(
-            SliceSummary(old.row_count + count, (old.row_digest + row) % _MODULUS, (old.membership_digest + member) % _MODULUS)
-            for old, count, row, member in zip(self.summaries, row_counts, self._sum_slices(keys, terms), memberships, strict=True)
+            SliceSummary(
+                old.row_count + count, (old.row_digest + row) % _MODULUS, (old.membership_digest + member) % _MODULUS
+            )
+            for old, count, row, member in zip(
+                self.summaries, row_counts, self._sum_slices(keys, terms), memberships, strict=True
+            )
         )
 
     def _update_keys(self, keys: Words, is_removal: NDArray[np.bool_]) -> tuple[Words, Words]:
@@ -92,14 +101,20 @@ def _hash_keys(keys: Words) -> Words:
 
 
 def _reduce_decimals(decimals: pa.Array, scales: Indices) -> Words:
-    """Returns the residues of the unscaled values at ``scales``. The modulus is prime, so rescaling needs no division."""
+    """Returns the residues of the unscaled values at ``scales``. Rescaling is a modular multiplication."""
     word_count = decimals.type.byte_width // 8
-    words = np.frombuffer(decimals.buffers()[1], np.uint64, len(decimals) * word_count, decimals.offset * word_count * 8)
+    words = np.frombuffer(
+        decimals.buffers()[1], np.uint64, len(decimals) * word_count, decimals.offset * word_count * 8
+    )
     residues = np.zeros(len(decimals), np.uint64)
     for index in reversed(range(word_count)):
         word = words[index::word_count]
         # 2^64 is congruent to 8, so a negative top word is its unsigned reading minus 8.
-        carry = (word >> np.uint64(63)) * np.uint64(_MODULUS - 8) if index == word_count - 1 else residues * np.uint64(8) % _MODULUS_WORD
+        carry = (
+            (word >> np.uint64(63)) * np.uint64(_MODULUS - 8)
+            if index == word_count - 1
+            else residues * np.uint64(8) % _MODULUS_WORD
+        )
         residues = (carry + word % _MODULUS_WORD) % _MODULUS_WORD
     factors = np.array([pow(10, scale - decimals.type.scale, _MODULUS) for scale in range(_MAX_SCALE + 1)], np.uint64)
     return _multiply(residues, factors[scales])

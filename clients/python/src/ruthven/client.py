@@ -19,6 +19,7 @@ from ruthven._transport import Response, Transport
 from ruthven.changes import ChangeBatch, parse_changes
 from ruthven.cut import Cut
 from ruthven.errors import CorruptCutError, RequestError
+from ruthven.receipts import SnapshotReceipt
 
 
 class PositionRow(NamedTuple):
@@ -131,6 +132,15 @@ class Client:
         with self._lock:
             url = self._format_url(f"/v1/cuts/{position:d}", {"slices": _format_slices(slices)})
             return self._bulk.send_request(url, None, verify_cut)
+
+    def request_snapshot(
+        self, request_id: str | None, marks_version: str | None, slices: range
+    ) -> tuple[SnapshotReceipt, datetime, str | None]:
+        """Places a cut of format 2 for ``LiveBook.create_snapshot``. Returns its summaries, time and marks version."""
+        body = {"request_id": request_id or str(uuid4()), "marks_version": marks_version or ""}
+        answer = self._request_json("/v1/snapshots", {}, {**body, "slices": str(_format_slices(slices))})
+        receipt = SnapshotReceipt.from_bytes(bytes.fromhex(answer["receipt"]))
+        return receipt, datetime.fromisoformat(answer["time"]), answer["marks_version"] or None
 
     def is_cut_retained(self, cut: Cut) -> bool:
         """Returns whether the log records the checksum of ``cut`` at its position."""

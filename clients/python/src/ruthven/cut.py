@@ -29,7 +29,8 @@ class Cut:
     """The positions at one log position. The constructor verifies every byte or raises ``CorruptCutError``.
 
     It holds the accounts and rows of ``slices``, which are some or all of ``slice_count``. ``row_count`` and
-    ``checksum`` describe the whole cut, and ``local_row_count`` these slices.
+    ``checksum`` describe the whole cut, and ``local_row_count`` these slices. Format 1 has an empty
+    ``reference_hash``, and no ``summaries`` of its slices.
     """
 
     def __init__(self, data: bytes) -> None:
@@ -43,6 +44,7 @@ class Cut:
         contents = _VERIFIERS[self.format_version](memoryview(data), reader)
         self.position, self.row_count, self.checksum = contents.position, contents.row_count, contents.checksum
         self.slices, self.slice_count, self._sections = contents.slices, contents.slice_count, contents.sections
+        self.reference_hash, self.summaries = contents.reference_hash, contents.summaries
         self.local_row_count = sum(part.entry_count for part in self._sections[Section.ROWS])
         header = Reader(contents.header)
         self.cluster_id = UUID(int=(header.read_unsigned(8) << 64) | header.read_unsigned(8))
@@ -79,7 +81,7 @@ class Cut:
     def to_table(self) -> pa.Table:
         """Returns the rows in key order, with exact decimals. ``profit`` is null if an open position has no mark."""
         accounts = self._decode_accounts()
-        builder = TableBuilder(accounts, self._decode_instruments(), self._decode_marks(), self.local_row_count)
+        builder = TableBuilder(accounts, self.decode_instrument_columns(), self._decode_marks(), self.local_row_count)
         for part in self._sections[Section.ROWS]:
             builder.append_rows(decode_rows(*part))
         return builder.build_table(needs_sorting=len(self.slices) > 1)
@@ -90,7 +92,7 @@ class Cut:
 
     @cached_property
     def instruments(self) -> list[Instrument]:
-        return self._decode_instruments().to_list()
+        return self.decode_instrument_columns().to_list()
 
     @cached_property
     def accounts(self) -> list[Account]:
@@ -111,7 +113,7 @@ class Cut:
     def _decode_accounts(self) -> Accounts:
         return Accounts.from_entries(*self._join_parts(Section.ACCOUNTS), has_attributes=self.format_version > 1)
 
-    def _decode_instruments(self) -> Instruments:
+    def decode_instrument_columns(self) -> Instruments:
         return Instruments.from_entries(*self._join_parts(Section.INSTRUMENTS), has_attributes=self.format_version > 1)
 
     def _decode_marks(self) -> Marks:

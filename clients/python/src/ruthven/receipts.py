@@ -62,7 +62,9 @@ def combine_receipts(receipts: Iterable[SnapshotReceipt]) -> SnapshotIdentity:
     for receipt in ordered:
         for field in ("cluster_id", "position", "term", "reference_hash", "slice_count"):
             if (value := getattr(receipt, field)) != (expected := getattr(first, field)):
-                raise ValueError(f"slice {receipt.slices.start} has the {field} {value!r}, but others have {expected!r}")
+                raise ValueError(
+                    f"slice {receipt.slices.start} has the {field} {value!r}, but others have {expected!r}"
+                )
         if receipt.slices.start < next_slice:
             raise ValueError(f"slice {receipt.slices.start} occurs twice")
         if receipt.slices.start == next_slice:

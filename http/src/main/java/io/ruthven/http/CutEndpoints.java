@@ -80,15 +80,7 @@ final class CutEndpoints {
         String requestId =
                 body.findText("request_id").orElseGet(() -> UUID.randomUUID().toString());
         Command command = createCommand(call, body, requestId);
-        Result result = Result.decode(new ByteReader(
-                call.submitCommands(ClientSequence.NONE, command.toBytes()).results()));
-        if (!result.isSuccess()) {
-            throw new ApiException(
-                    ErrorCode.FAILED_PRECONDITION,
-                    "cut request " + requestId + ": " + result.reason().getDescription());
-        }
-        call.setHeader("Ruthven-Leader-Id", Integer.toString(call.getStatus().leaderId()));
-        long position = result.position();
+        long position = submitCut(call, requestId, command);
         CutManifest manifest = findManifest(call, position);
         if (manifest == null) {
             CutRoot root = fetchRoot(call, position);
@@ -103,6 +95,19 @@ final class CutEndpoints {
                     manifest.getChecksum(),
                     manifest.getFileLength()));
         }
+    }
+
+    /** Returns the position of the cut. */
+    static long submitCut(ApiCall call, String requestId, Command command) {
+        Result result = Result.decode(new ByteReader(
+                call.submitCommands(ClientSequence.NONE, command.toBytes()).results()));
+        if (!result.isSuccess()) {
+            throw new ApiException(
+                    ErrorCode.FAILED_PRECONDITION,
+                    "cut request " + requestId + ": " + result.reason().getDescription());
+        }
+        call.setHeader("Ruthven-Leader-Id", Integer.toString(call.getStatus().leaderId()));
+        return result.position();
     }
 
     private static Command createCommand(ApiCall call, JsonFields body, String requestId) {

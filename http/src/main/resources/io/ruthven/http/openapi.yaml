@@ -174,6 +174,41 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/CreatedCut"}}}
         "307": {$ref: "#/components/responses/NotLeader"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/snapshots:
+    post:
+      summary: Places a cut of format 2 and returns the summaries on which two voters and two copies agree
+      parameters:
+        - $ref: "#/components/parameters/ClusterId"
+        - $ref: "#/components/parameters/MinPosition"
+        - $ref: "#/components/parameters/MinTerm"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                request_id: {type: string, description: A repeated ID returns the same cut. Random by default.}
+                marks_version: {type: string, description: The latest by default.}
+                slices: {type: string, description: A range such as 0-63. All by default.}
+      responses:
+        "200":
+          description: What a live book compares its slices with
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  cluster_id: {type: string, format: uuid}
+                  position: {type: integer}
+                  term: {type: integer}
+                  request_id: {type: string}
+                  time: {type: string, format: date-time}
+                  marks_version: {type: string}
+                  receipt: {type: string, description: The bytes of docs/snapshots.md in hexadecimal.}
+        "307": {$ref: "#/components/responses/NotLeader"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/cuts/{position}:
     get:
       summary: Downloads the canonical cut file

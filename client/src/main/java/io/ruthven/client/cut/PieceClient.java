@@ -64,12 +64,13 @@ public final class PieceClient {
     }
 
     /**
-     * Asks the voters and the copies of {@code slices} for the summary of a recent cut. The confirmed {@code root} replaces
+     * Asks the voters and the copies of the {@code requested} slices, or of all, for the summary of a recent cut. The confirmed {@code root} replaces
      * all answers but that of one replica, so if it is already known, the replicas are asked one after another.
      */
     public CompletableFuture<AgreedSummary> pollSummary(
-            long position, SliceRange slices, CompletableFuture<CutRoot> root) {
-        return resolveSliceMap(slices).thenCompose(map -> {
+            long position, @Nullable SliceRange requested, CompletableFuture<CutRoot> root) {
+        return resolveSliceMap(requested).thenCompose(map -> {
+            SliceRange slices = requested == null ? SliceRange.ofAll(map.getSliceCount()) : requested;
             SummaryPoll poll = new SummaryPoll(
                     new Request.GetCutSummary(position, map.getSliceCount(), slices),
                     map,
