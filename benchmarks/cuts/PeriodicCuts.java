@@ -1,8 +1,8 @@
 import io.ruthven.client.ClientSettings;
-import io.ruthven.client.snapshot.BookSnapshot;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.changes.LiveBook;
 import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.client.snapshot.BookSnapshot;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutRoot;
 import java.io.IOException;
@@ -71,7 +71,9 @@ final class PeriodicCuts {
             return () -> cuts.createCut(createRequestId(), "", CutRoot.FORMAT_VERSION)
                     .join();
         }
-        int formatVersion = name.equals("live-book-2") || name.equals("snapshot") ? CutRoot.FORMAT_VERSION : cuts.getDefaultFormatVersion();
+        int formatVersion = name.equals("live-book-2") || name.equals("snapshot")
+                ? CutRoot.FORMAT_VERSION
+                : cuts.getDefaultFormatVersion();
         try (Cut first = cuts.createCut(createRequestId(), "", formatVersion).join()) {
             if (name.startsWith("raw=")) {
                 return new RawStreams(name.split("=")[1].split(","), first.getFileLength());

@@ -1,35 +1,43 @@
 package io.ruthven.http;
 
 import io.ruthven.client.cut.AgreedSummary;
+import io.ruthven.client.cut.PieceClient;
+import io.ruthven.client.cut.VerifiedPieces;
+import io.ruthven.csv.json.JsonFields;
+import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.cut.CutRoot;
-import io.ruthven.protocol.EpochMicros;
-import java.util.HexFormat;
+import io.ruthven.protocol.slice.SliceRange;
 import java.io.IOException;
 import java.time.Instant;
-import io.ruthven.csv.json.JsonFields;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
-import io.ruthven.client.cut.PieceClient;
 import java.util.Set;
-import io.ruthven.protocol.slice.SliceRange;
 import java.util.UUID;
-import io.ruthven.client.cut.VerifiedPieces;
 
 /** Places a cut, and asks two voters and two copies for the summaries with which a live book compares its slices. */
 final class SnapshotEndpoint {
     private static final int MAX_BODY_BYTES = 4096;
 
     /** {@code receipt} is in hexadecimal. */
-    record Body(UUID clusterId, long position, long term, String requestId, Instant time, String marksVersion, String receipt) {}
+    record Body(
+            UUID clusterId,
+            long position,
+            long term,
+            String requestId,
+            Instant time,
+            String marksVersion,
+            String receipt) {}
 
     private SnapshotEndpoint() {}
 
     static void createSnapshot(ApiCall call) throws IOException {
         call.requireCategory(CommandType.Category.CUT);
         JsonFields body = call.readBody(Set.of("request_id", "marks_version", "slices"), MAX_BODY_BYTES);
-        String requestId = body.findText("request_id").orElseGet(() -> UUID.randomUUID().toString());
+        String requestId =
+                body.findText("request_id").orElseGet(() -> UUID.randomUUID().toString());
         CreateCut command;
         Optional<SliceRange> slices;
         try {
@@ -42,7 +50,9 @@ final class SnapshotEndpoint {
         AgreedSummary summary = LocalSession.awaitResult(call.getRelay().startCall(call.verifyHistory(), client -> {
             PieceClient pieces = client.getCutClient().getPieceClient();
             return pieces.pollSummary(
-                    position, slices.orElse(null), pieces.downloadPieces(position, List.of()).thenApply(VerifiedPieces::getRoot));
+                    position,
+                    slices.orElse(null),
+                    pieces.downloadPieces(position, List.of()).thenApply(VerifiedPieces::getRoot));
         }));
         call.sendJson(new Body(
                 call.getClusterId(),

@@ -1,18 +1,18 @@
 package io.ruthven.shard;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import io.ruthven.runtime.EventLoop;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.ruthven.protocol.wire.Request;
+import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.transport.RequestConnection;
+import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Responder;
 import io.ruthven.protocol.wire.Response;
-import io.ruthven.client.RuthvenClient;
+import io.ruthven.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches parts of the header and reference pieces from a follower, and shares each among the clients that ask for it. It
@@ -44,7 +44,9 @@ final class PartRelay {
         loop.execute(() -> {
             var unused = fetchPart(request)
                     .whenComplete((part, failure) -> responder.respond(
-                            failure == null ? part : RequestFailedException.fromCause(failure).toFailure()));
+                            failure == null
+                                    ? part
+                                    : RequestFailedException.fromCause(failure).toFailure()));
         });
     }
 
@@ -66,7 +68,8 @@ final class PartRelay {
                 return;
             }
             parts.remove(request);
-            if (failure != null && RequestFailedException.fromCause(failure).getCode().isRetryable()) {
+            if (failure != null
+                    && RequestFailedException.fromCause(failure).getCode().isRetryable()) {
                 source.close("a request for a part has failed");
             }
         });
@@ -79,7 +82,8 @@ final class PartRelay {
             if (sourceIds.size() > 1) {
                 sourceIds.remove((Integer) client.getLeaderId());
             }
-            connection = client.getBulkConnector().connect(loop, sourceIds.get(Math.floorMod(++sourceIndex, sourceIds.size())));
+            connection = client.getBulkConnector()
+                    .connect(loop, sourceIds.get(Math.floorMod(++sourceIndex, sourceIds.size())));
         }
         return connection;
     }

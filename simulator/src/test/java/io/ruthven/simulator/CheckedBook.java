@@ -1,26 +1,26 @@
 package io.ruthven.simulator;
 
-import java.util.ArrayList;
-import io.ruthven.client.snapshot.BookSnapshot;
-import io.ruthven.client.changes.ChangeBatch;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.ruthven.client.ClientSettings;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
+import io.ruthven.client.changes.ChangeBatch;
+import io.ruthven.client.changes.LiveBook;
+import io.ruthven.client.snapshot.BookSnapshot;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutContents;
-import io.ruthven.protocol.wire.ErrorCode;
-import java.util.List;
-import io.ruthven.client.changes.LiveBook;
-import io.ruthven.protocol.wire.RequestFailedException;
-import io.ruthven.simulator.model.Row;
-import io.ruthven.protocol.history.RowChange;
 import io.ruthven.protocol.cut.RowCursor;
-import io.ruthven.simulator.cluster.SimulatedClient;
-import io.ruthven.simulator.cluster.SimulatedCluster;
+import io.ruthven.protocol.history.RowChange;
 import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.protocol.slice.Slices;
-
-import static org.assertj.core.api.Assertions.assertThat;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.simulator.cluster.SimulatedClient;
+import io.ruthven.simulator.cluster.SimulatedCluster;
+import io.ruthven.simulator.model.Row;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A live book of format 2 on a host of its own. Each snapshot and cut must equal the model, whatever has happened to the
@@ -42,10 +42,15 @@ final class CheckedBook implements LiveBook.Listener {
         this.slices = slices;
         client = cluster.startClient(settings);
         cluster.getNetwork().setHostInterceptor(client.getHost(), damage);
-        Cut cut = cluster.awaitResult(client.createCut("start-" + client.getHost(), slices)).orElseThrow();
+        Cut cut = cluster.awaitResult(client.createCut("start-" + client.getHost(), slices))
+                .orElseThrow();
         lastPosition = cut.getPosition();
         book = LiveBook.start(
-                client.getUncheckedClient(), cut, client.getProcess().startWorkerPool("book", 2), this, cluster::awaitResult);
+                client.getUncheckedClient(),
+                cut,
+                client.getProcess().startWorkerPool("book", 2),
+                this,
+                cluster::awaitResult);
     }
 
     /** Yields the checked, open snapshot. */
@@ -61,12 +66,16 @@ final class CheckedBook implements LiveBook.Listener {
         long position = cluster.getModel().findCutPosition(requestId);
         assertThat(contents.getPosition()).isEqualTo(position);
         assertThat(contents.getSlices()).isEqualTo(slices);
-        assertThat(cluster.getModel().findMarksVersion(position)).contains(contents.getHeader().marksVersion());
+        assertThat(cluster.getModel().findMarksVersion(position))
+                .contains(contents.getHeader().marksVersion());
         List<Row> rows = new ArrayList<>();
         for (int slice = slices.first(); slice <= slices.last(); slice++) {
             for (RowCursor cursor = contents.openSliceCursor(slice); cursor.advance(); ) {
                 rows.add(new Row(
-                        cursor.getAccountId(), cursor.getInstrumentId(), cursor.getDecimalQuantity(), cursor.getDecimalCash()));
+                        cursor.getAccountId(),
+                        cursor.getInstrumentId(),
+                        cursor.getDecimalQuantity(),
+                        cursor.getDecimalCash()));
             }
         }
         rows.sort(Comparator.comparingInt(Row::accountId));
@@ -101,9 +110,11 @@ final class CheckedBook implements LiveBook.Listener {
     @Override
     public void onChanges(ChangeBatch batch) {
         if (isIntact()) {
-            List<RowChange> changes =
-                    batch.events().stream().flatMap(event -> event.changes().stream()).toList();
-            assertThat(Row.applyChanges(getExpectedRows(lastPosition), changes)).isEqualTo(getExpectedRows(batch.position()));
+            List<RowChange> changes = batch.events().stream()
+                    .flatMap(event -> event.changes().stream())
+                    .toList();
+            assertThat(Row.applyChanges(getExpectedRows(lastPosition), changes))
+                    .isEqualTo(getExpectedRows(batch.position()));
         }
         checkState(batch.position());
     }
@@ -116,7 +127,9 @@ final class CheckedBook implements LiveBook.Listener {
 
     @Override
     public void onDivergence(long position, String description) {
-        assertThat(isIntact()).as("an intact book diverged at %d: %s", position, description).isFalse();
+        assertThat(isIntact())
+                .as("an intact book diverged at %d: %s", position, description)
+                .isFalse();
         divergences.add(description);
         damage.clearDigestErrors();
     }
@@ -146,6 +159,7 @@ final class CheckedBook implements LiveBook.Listener {
     }
 
     private boolean holdsAccount(int accountId) {
-        return slices.containsSlice(Slices.getSlice(accountId, cluster.getTopology().sliceCount()));
+        return slices.containsSlice(
+                Slices.getSlice(accountId, cluster.getTopology().sliceCount()));
     }
 }

@@ -1,28 +1,27 @@
 package io.ruthven.simulator;
 
-import io.ruthven.protocol.command.Account;
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.ruthven.protocol.command.Attributes;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Attributes;
+import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.feed.ChangeCodec;
 import io.ruthven.protocol.feed.ChangeSink;
-import java.util.function.Consumer;
-import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.feed.FeedEvent;
 import io.ruthven.protocol.feed.FeedPage;
-import io.ruthven.protocol.wire.Frame;
-import io.ruthven.simulator.platform.FrameInterceptor;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.slice.RowDigest;
-import io.ruthven.protocol.cut.RowKey;
-import io.ruthven.simulator.platform.FrameInterceptor.SentFrame;
 import io.ruthven.protocol.slice.Slices;
-
+import io.ruthven.protocol.wire.Frame;
+import io.ruthven.protocol.wire.Response;
+import io.ruthven.simulator.platform.FrameInterceptor;
+import io.ruthven.simulator.platform.FrameInterceptor.SentFrame;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Damages the feed of one live book: the next page with changes, or the following markers. */
 final class FeedDamage implements FrameInterceptor {
@@ -79,7 +78,9 @@ final class FeedDamage implements FrameInterceptor {
     @Override
     public void interceptFrame(SentFrame frame, Consumer<byte[]> socket) {
         byte[] bytes = frame.bytes();
-        Frame original = frame.index() >= HANDSHAKE_FRAME_COUNT && frame.senderThread().startsWith("bulk") && bytes[0] == ANSWER_TYPE
+        Frame original = frame.index() >= HANDSHAKE_FRAME_COUNT
+                        && frame.senderThread().startsWith("bulk")
+                        && bytes[0] == ANSWER_TYPE
                 ? Frame.decode(bytes, 0, bytes.length)
                 : null;
         if (original == null || !(original.message() instanceof Response.Answer answer) || answer.isLast()) {
@@ -119,7 +120,8 @@ final class FeedDamage implements FrameInterceptor {
                 event = null;
             }
         }
-        return List.of(new FeedPage(page.afterPosition(), page.position(), page.term(), page.isComplete(), sections, event));
+        return List.of(
+                new FeedPage(page.afterPosition(), page.position(), page.term(), page.isComplete(), sections, event));
     }
 
     private FeedPage.Section damageSection(Kind kind, FeedPage.Section section, long key, int scales) {
@@ -142,7 +144,8 @@ final class FeedDamage implements FrameInterceptor {
             case REMOVAL_OF_A_MISSING_ROW -> sink.removeRow(missingKey);
             case EXTRA_ZERO_ROW -> sink.addDelta(missingKey, 0, scales, 0, 0, 0);
             case ACCOUNT_NAME -> sink.putAccount(new Account(accountId, "damaged", ""));
-            case ACCOUNT_ATTRIBUTE -> sink.setAttributes(accountId, new Attributes(List.of(new Attributes.Entry(15, "damaged"))));
+            case ACCOUNT_ATTRIBUTE ->
+                sink.setAttributes(accountId, new Attributes(List.of(new Attributes.Entry(15, "damaged"))));
             case LOST_MARKER -> dropsNextMarker = true;
             case CHANGES_IN_ANOTHER_SLICE, MARKER_DIGEST, LOST_PAGE, REPEATED_PAGE -> {}
         }

@@ -1,46 +1,45 @@
 package io.ruthven.simulator;
 
-import io.ruthven.protocol.command.Account;
-import java.math.BigDecimal;
-import io.ruthven.client.snapshot.BookSnapshot;
-import io.ruthven.protocol.Bytes;
-import io.ruthven.client.ClientSettings;
-import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
-import io.ruthven.protocol.cut.Cut;
-import io.ruthven.client.snapshot.DivergenceException;
-import java.time.Duration;
-import org.junit.jupiter.params.provider.EnumSource;
-import io.ruthven.protocol.command.Fill;
-import io.ruthven.protocol.command.FillId;
-import java.util.IdentityHashMap;
-import io.ruthven.protocol.command.Instrument;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.time.LocalDate;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.ruthven.protocol.wire.PositionRow;
-import io.ruthven.protocol.command.PutAccount;
-import io.ruthven.protocol.command.PutInstrument;
-import io.ruthven.protocol.cut.RowBatch;
-import io.ruthven.protocol.cut.RowCursor;
-import java.util.Set;
-import io.ruthven.client.config.ShardTopology;
-import io.ruthven.simulator.cluster.SimulatedCluster;
-import io.ruthven.simulator.cluster.SimulatedShardServer;
-import io.ruthven.protocol.slice.SliceRange;
-import io.ruthven.protocol.cut.SnapshotCoverage;
-import io.ruthven.protocol.cut.SnapshotReceipt;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ruthven.client.ClientSettings;
+import io.ruthven.client.config.ShardTopology;
+import io.ruthven.client.snapshot.BookSnapshot;
+import io.ruthven.client.snapshot.DivergenceException;
+import io.ruthven.protocol.Bytes;
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.PutAccount;
+import io.ruthven.protocol.command.PutInstrument;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.RowBatch;
+import io.ruthven.protocol.cut.RowCursor;
+import io.ruthven.protocol.cut.SnapshotCoverage;
+import io.ruthven.protocol.cut.SnapshotReceipt;
+import io.ruthven.protocol.slice.SliceRange;
+import io.ruthven.protocol.wire.PositionRow;
+import io.ruthven.simulator.cluster.SimulatedCluster;
+import io.ruthven.simulator.cluster.SimulatedShardServer;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The snapshots and cuts of a live book of format 2, without shard servers and with them. */
 @ParameterizedClass
@@ -52,7 +51,8 @@ class SnapshotScenarioTest {
     private final CheckedBook worker;
 
     SnapshotScenarioTest(int sliceCount) {
-        scenario = new Scenario(3, sliceCount == 1 ? ShardTopology.UNSHARDED : SimulatedShardServer.createTopology(4, 3, sliceCount));
+        scenario = new Scenario(
+                3, sliceCount == 1 ? ShardTopology.UNSHARDED : SimulatedShardServer.createTopology(4, 3, sliceCount));
         cluster = scenario.cluster;
         allSlices = SliceRange.ofAll(sliceCount);
         scenario.commitFills(5);
@@ -63,8 +63,10 @@ class SnapshotScenarioTest {
     void snapshotPrecedesTheConfirmationAndStaysValidUntilItIsClosed() {
         cluster.runFor(Duration.ofMillis(200));
         scenario.commitFills(5);
-        
-        cluster.getShards().forEach(server -> server.getProcess().stallThreads("render", Duration.ofSeconds(2).toNanos()));
+
+        cluster.getShards()
+                .forEach(server -> server.getProcess()
+                        .stallThreads("render", Duration.ofSeconds(2).toNanos()));
 
         BookSnapshot snapshot = cluster.awaitResult(worker.takeSnapshot("run"));
 
@@ -72,13 +74,15 @@ class SnapshotScenarioTest {
         assertThat(snapshot.getConfirmation()).isNotDone();
         scenario.commitFills(5);
         String checksum = cluster.awaitResult(snapshot.getConfirmation());
-        Cut cut = cluster.awaitResult(scenario.client.fetchCut(snapshot.getPosition())).orElseThrow();
+        Cut cut = cluster.awaitResult(scenario.client.fetchCut(snapshot.getPosition()))
+                .orElseThrow();
         assertThat(checksum).isEqualTo(cut.getChecksum());
         assertThat(worker.book.getVerifiedPosition()).isEqualTo(snapshot.getPosition());
         cluster.runFor(Duration.ofSeconds(3));
         scenario.commitFills(5);
         worker.checkContents("run", snapshot).close();
-        assertThatThrownBy(() -> snapshot.decodeSliceChunk(0, 0, new RowBatch())).hasMessageContaining("is closed");
+        assertThatThrownBy(() -> snapshot.decodeSliceChunk(0, 0, new RowBatch()))
+                .hasMessageContaining("is closed");
     }
 
     @Test
@@ -160,13 +164,17 @@ class SnapshotScenarioTest {
         LocalDate date = scenario.workload.getGenerator().getTradeDate();
         long quantity = 0x5A4B3C2DL;
         scenario.submitCommand(new PutInstrument(new Instrument(1000, "FLIP", BigDecimal.ONE)));
-        scenario.submitCommand(Fill.of(new FillId(date, 1, "flip"), 1, 1000, BigDecimal.valueOf(quantity), BigDecimal.ZERO));
+        scenario.submitCommand(
+                Fill.of(new FillId(date, 1, "flip"), 1, 1000, BigDecimal.valueOf(quantity), BigDecimal.ZERO));
         Cut before = cluster.awaitResult(worker.takeCut("before"));
         RowCursor cursor = before.openCursor();
         while (cursor.advance() && cursor.getInstrumentId() != 1000) {}
         worker.stopCheckingReads();
         // A page stores the zigzag form.
-        assertThat(flipBits(worker.book, (int) (2 * cursor.getQuantity()), Collections.newSetFromMap(new IdentityHashMap<>())))
+        assertThat(flipBits(
+                        worker.book,
+                        (int) (2 * cursor.getQuantity()),
+                        Collections.newSetFromMap(new IdentityHashMap<>())))
                 .isPositive();
 
         BookSnapshot snapshot = cluster.awaitResult(worker.book.createSnapshot("flipped"));
@@ -180,22 +188,30 @@ class SnapshotScenarioTest {
     void oneUnreachableVoterAndShardServerDoNotDelayASnapshot() {
         cluster.runFor(Duration.ofMillis(200));
         scenario.followers.get(0).kill();
-        cluster.getShards().stream().limit(1).forEach(server -> server.getProcess().setPaused(true));
+        cluster.getShards().stream()
+                .limit(1)
+                .forEach(server -> server.getProcess().setPaused(true));
         scenario.commitFills(5);
         cluster.runFor(Duration.ofSeconds(1));
         long startNs = cluster.getScheduler().getNowNs();
 
-        assertThat(cluster.awaitResult(worker.takeSnapshot("run")).isDownloaded()).isFalse();
+        assertThat(cluster.awaitResult(worker.takeSnapshot("run")).isDownloaded())
+                .isFalse();
 
-        assertThat(Duration.ofNanos(cluster.getScheduler().getNowNs() - startNs)).isLessThan(Duration.ofMillis(40));
+        assertThat(Duration.ofNanos(cluster.getScheduler().getNowNs() - startNs))
+                .isLessThan(Duration.ofMillis(40));
     }
 
     @Test
     void clientOfOneReplicaUsesTheConfirmedRoot() {
-        CheckedBook pinned = new CheckedBook(cluster, allSlices, ClientSettings.DEFAULT.withReplica(scenario.followers.get(0).getId()));
+        CheckedBook pinned = new CheckedBook(
+                cluster,
+                allSlices,
+                ClientSettings.DEFAULT.withReplica(scenario.followers.get(0).getId()));
         scenario.commitFills(5);
 
-        assertThat(cluster.awaitResult(pinned.takeSnapshot("run")).isDownloaded()).isFalse();
+        assertThat(cluster.awaitResult(pinned.takeSnapshot("run")).isDownloaded())
+                .isFalse();
     }
 
     @Test

@@ -1,33 +1,33 @@
 package io.ruthven.simulator;
 
-import java.util.Optional;
-import java.util.ArrayList;
-import io.ruthven.client.snapshot.BookSnapshot;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.ruthven.client.ClientSettings;
-import java.util.concurrent.CompletableFuture;
-import io.ruthven.protocol.cut.Cut;
-import io.ruthven.client.snapshot.DivergenceException;
-import java.time.Duration;
-import io.ruthven.protocol.wire.ErrorCode;
-import io.ruthven.simulator.fault.FaultInjector;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.stream.LongStream;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.ruthven.protocol.wire.RequestFailedException;
-import io.ruthven.simulator.platform.Scheduler;
-import io.ruthven.simulator.fault.ShardFaultInjector;
-import io.ruthven.simulator.workload.ShardOperator;
 import io.ruthven.client.config.ShardTopology;
+import io.ruthven.client.snapshot.BookSnapshot;
+import io.ruthven.client.snapshot.DivergenceException;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.SnapshotCoverage;
+import io.ruthven.protocol.slice.SliceRange;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedShardServer;
-import io.ruthven.protocol.slice.SliceRange;
-import io.ruthven.protocol.cut.SnapshotCoverage;
+import io.ruthven.simulator.fault.FaultInjector;
+import io.ruthven.simulator.fault.ShardFaultInjector;
+import io.ruthven.simulator.platform.Scheduler;
+import io.ruthven.simulator.workload.ShardOperator;
 import io.ruthven.simulator.workload.Workload;
-
-import static org.assertj.core.api.Assertions.assertThat;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Live books take snapshots and cuts while voters, shard servers, the network and their own feeds suffer random faults. */
 class SnapshotSimulationTest {
@@ -52,17 +52,21 @@ class SnapshotSimulationTest {
         Workload workload = new Workload(cluster);
         int workerCount = Math.min(2, sliceCount);
         List<CheckedBook> workers = IntStream.range(0, workerCount)
-                .mapToObj(index -> new CheckedBook(cluster, SliceRange.ofWorker(index, workerCount, sliceCount), ClientSettings.DEFAULT))
+                .mapToObj(index -> new CheckedBook(
+                        cluster, SliceRange.ofWorker(index, workerCount, sliceCount), ClientSettings.DEFAULT))
                 .toList();
         FaultInjector voterFaults = new FaultInjector(cluster, workload);
-        Optional<ShardFaultInjector> shardFaults = cluster.isSharded() ? Optional.of(new ShardFaultInjector(cluster)) : Optional.empty();
+        Optional<ShardFaultInjector> shardFaults =
+                cluster.isSharded() ? Optional.of(new ShardFaultInjector(cluster)) : Optional.empty();
         workload.start(Duration.ofMillis(10));
         voterFaults.start();
         shardFaults.ifPresent(ShardFaultInjector::start);
 
         for (int round = 0; round < ROUND_COUNT; round++) {
             if (seed % 2 == 0 && cluster.getRandom().nextInt(4) == 0) {
-                cluster.getScheduler().drawElement(workers).damage
+                cluster.getScheduler()
+                        .drawElement(workers)
+                        .damage
                         .scheduleDamage(cluster.getScheduler().drawElement(List.of(FeedDamage.Kind.values())));
             }
             cluster.runFor(Simulation.FAULT_PHASE.dividedBy(ROUND_COUNT));
@@ -70,7 +74,8 @@ class SnapshotSimulationTest {
                 calls.add(
                         cluster.getRandom().nextInt(4) == 0
                                 ? worker.takeCut("round-" + round).thenAccept(Cut::close)
-                                : worker.takeSnapshot("round-" + round).thenCompose(SnapshotSimulationTest::closeAndConfirm));
+                                : worker.takeSnapshot("round-" + round)
+                                        .thenCompose(SnapshotSimulationTest::closeAndConfirm));
             }
         }
         voterFaults.stop();
@@ -80,11 +85,14 @@ class SnapshotSimulationTest {
         operator.awaitServingShards();
 
         cluster.runUntil("the end of all calls", () -> calls.stream().allMatch(CompletableFuture::isDone));
-        calls.forEach(call -> call.handle((result, failure) -> requireVisibleFailure(failure)).join());
+        calls.forEach(call ->
+                call.handle((result, failure) -> requireVisibleFailure(failure)).join());
         SnapshotCoverage coverage = new SnapshotCoverage();
-        workers.forEach(worker -> coverage.addReceipt(cluster.awaitResult(worker.takeSnapshot("last")).getReceipt()));
+        workers.forEach(worker -> coverage.addReceipt(
+                cluster.awaitResult(worker.takeSnapshot("last")).getReceipt()));
         assertThat(coverage.requireComplete())
-                .isEqualTo(SnapshotCoverage.computeChecksum(cluster.awaitResult(workers.get(0).takeCut("last"))));
+                .isEqualTo(SnapshotCoverage.computeChecksum(
+                        cluster.awaitResult(workers.get(0).takeCut("last"))));
         cluster.runFor(Duration.ofSeconds(1));
         workers.forEach(CheckedBook::awaitLogEnd);
     }
@@ -97,7 +105,9 @@ class SnapshotSimulationTest {
     /** A call may fail during faults, but not by a wrong answer, a conflict or a programming error. */
     private static boolean requireVisibleFailure(@Nullable Throwable failure) {
         if (failure != null) {
-            assertThat(failure.getCause()).isInstanceOf(RequestFailedException.class).isNotInstanceOf(DivergenceException.class);
+            assertThat(failure.getCause())
+                    .isInstanceOf(RequestFailedException.class)
+                    .isNotInstanceOf(DivergenceException.class);
             assertThat(RequestFailedException.fromCause(failure).getCode()).isNotEqualTo(ErrorCode.HISTORY_CONFLICT);
             assertThat(failure.getMessage()).doesNotContain("java.lang.");
         }

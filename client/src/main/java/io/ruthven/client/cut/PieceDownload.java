@@ -1,6 +1,5 @@
 package io.ruthven.client.cut;
 
-import java.util.Collection;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.cut.CutPart;
@@ -9,12 +8,12 @@ import io.ruthven.protocol.cut.PieceLayout;
 import io.ruthven.protocol.slice.PieceHash;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request.GetCutRoot;
-import io.ruthven.protocol.wire.Request.GetPieceLayout;
 import io.ruthven.protocol.wire.Request.GetPiecePart;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.Watermark;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -99,7 +98,8 @@ final class PieceDownload implements Download {
                 servers.stream().flatMap(server -> server.streams().stream()).toList());
         for (int pieceIndex : plan.pieceIndexes) {
             RelayStripes relays = new RelayStripes(pieceIndex < CutRoot.FIRST_SLICE_PIECE ? plan.relayIds : List.of());
-            transfers.put(pieceIndex, new PieceTransfer(pieceIndex, plan.pieceSources.apply(pieceIndex), relays, cache));
+            transfers.put(
+                    pieceIndex, new PieceTransfer(pieceIndex, plan.pieceSources.apply(pieceIndex), relays, cache));
         }
     }
 

@@ -1,14 +1,14 @@
 package io.ruthven.client.cut;
 
-import io.ruthven.protocol.wire.Watermark;
-import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.cut.CutPart;
 import io.ruthven.protocol.cut.CutPiece;
 import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.cut.PieceLayout;
 import io.ruthven.protocol.slice.PieceHash;
 import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response.Failure;
+import io.ruthven.protocol.wire.Watermark;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -57,8 +57,8 @@ final class PieceTransfer {
     private @Nullable CutPiece verifiedPiece;
 
     PieceTransfer(int pieceIndex, SourceSet sources, RelayStripes relays, PartCache cache) {
- this.relays = relays;
- previous = pieceIndex == CutRoot.REFERENCE_PIECE ? cache.findReference() : null;
+        this.relays = relays;
+        previous = pieceIndex == CutRoot.REFERENCE_PIECE ? cache.findReference() : null;
         this.pieceIndex = pieceIndex;
         this.sources = sources;
         this.cache = cache;

@@ -1,28 +1,27 @@
 package io.ruthven.client.cut;
 
-import java.math.BigDecimal;
-import io.ruthven.protocol.cut.CutPiece;
-import io.ruthven.protocol.command.Mark;
-import io.ruthven.protocol.cut.PieceSection;
-import io.ruthven.protocol.cut.SectionWriter;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutPart;
+import io.ruthven.protocol.cut.CutPiece;
 import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.cut.PartPool;
 import io.ruthven.protocol.cut.PieceLayout;
+import io.ruthven.protocol.cut.PieceSection;
 import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.cut.RowKey;
+import io.ruthven.protocol.cut.SectionWriter;
 import io.ruthven.protocol.cut.TestPieces;
 import io.ruthven.protocol.slice.PieceHash;
 import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -63,7 +62,10 @@ class PieceDownloadTest {
         public void sendRequest(Request request, Consumer<Response> callback) {
             boolean isPart = request instanceof Request.GetPiecePart;
             partCount += isPart ? 1 : 0;
- referencePartCount += request instanceof Request.GetPiecePart part && part.pieceIndex() == CutRoot.REFERENCE_PIECE ? 1 : 0;
+            referencePartCount +=
+                    request instanceof Request.GetPiecePart part && part.pieceIndex() == CutRoot.REFERENCE_PIECE
+                            ? 1
+                            : 0;
             idleNs = Math.max(idleNs, nowNs) + (isPart ? serviceNs : 0);
             long timeNs = request instanceof Request.GetCutRoot ? Math.max(nowNs, confirmationNs) : idleNs;
             for (Response response : fault.apply(request, answerRequest(request))) {
@@ -290,9 +292,15 @@ class PieceDownloadTest {
                 .mapToObj(id -> new Mark(id, BigDecimal.valueOf(price)))
                 .toList();
         List<CutPiece> all = new ArrayList<>(PIECES.pieces());
-        all.set(CutRoot.REFERENCE_PIECE,
+        all.set(
+                CutRoot.REFERENCE_PIECE,
                 new CutPiece(SectionWriter.encodeParts(PieceSection.MARKS, marks, Mark::instrumentId, Mark::encode)));
-        pieces = TestPieces.ofPieces(99, all, PIECES.root().slices().stream().map(slice -> (int) slice.summary().rowCount()).toList());
+        pieces = TestPieces.ofPieces(
+                99,
+                all,
+                PIECES.root().slices().stream()
+                        .map(slice -> (int) slice.summary().rowCount())
+                        .toList());
     }
 
     private void refuseRequests(ErrorCode code, int... serverIds) {

@@ -1,31 +1,31 @@
 package io.ruthven.client.cut;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.ruthven.protocol.ByteWriter;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import io.ruthven.protocol.cut.CutHeader;
 import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.cut.CutSummary;
-import io.ruthven.protocol.wire.ErrorCode;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
+import io.ruthven.protocol.cut.SnapshotReceipt;
 import io.ruthven.protocol.slice.PieceHash;
-import io.ruthven.protocol.wire.Request;
-import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.slice.SliceMap;
 import io.ruthven.protocol.slice.SlicePiece;
 import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.protocol.slice.SliceSummary;
-import io.ruthven.protocol.cut.SnapshotReceipt;
-import org.junit.jupiter.api.Test;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.Response;
+import io.ruthven.protocol.wire.Watermark;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
-import io.ruthven.protocol.wire.Watermark;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** Voters 1 to 3, learner 4, and shard servers 5 to 8, of which 8 has no copy of the slice. */
 class SummaryPollTest {
@@ -81,7 +81,8 @@ class SummaryPollTest {
 
         poll.onTick(10 * SECOND_NS);
 
-        assertThatThrownBy(poll.getResult()::join).hasMessageContaining("no two voters and two copies agreed on cut 99");
+        assertThatThrownBy(poll.getResult()::join)
+                .hasMessageContaining("no two voters and two copies agreed on cut 99");
     }
 
     @Test
@@ -152,6 +153,11 @@ class SummaryPollTest {
                 .isCompletedWithValue(new AgreedSummary(
                         HEADER,
                         new SnapshotReceipt(
-                                HEADER.clusterId(), new Watermark(POSITION, TERM), HASH, 1, SliceRange.ofAll(1), List.of(SUMMARY))));
+                                HEADER.clusterId(),
+                                new Watermark(POSITION, TERM),
+                                HASH,
+                                1,
+                                SliceRange.ofAll(1),
+                                List.of(SUMMARY))));
     }
 }

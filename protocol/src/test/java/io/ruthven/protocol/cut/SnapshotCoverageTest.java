@@ -1,18 +1,18 @@
 package io.ruthven.protocol.cut;
 
-import java.util.Arrays;
-import java.util.stream.IntStream;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.slice.PieceHash;
 import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.protocol.slice.SliceSummary;
-import org.junit.jupiter.api.Test;
-import java.util.UUID;
 import io.ruthven.protocol.wire.Watermark;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class SnapshotCoverageTest {
     private static final UUID CLUSTER_ID = new UUID(1, 2);
@@ -29,7 +29,9 @@ class SnapshotCoverageTest {
         SnapshotCoverage whole = new SnapshotCoverage();
         whole.addReceipt(createReceipt(CLUSTER_ID, WATERMARK, HASH, 4, 0, 3));
 
-        assertThat(coverage.requireComplete()).isEqualTo(whole.requireComplete()).isEqualTo("0cd1093030aaab0c8a8a9e91a5ab396e0c1ddc0fbe886331e50414a48e438bfd");
+        assertThat(coverage.requireComplete())
+                .isEqualTo(whole.requireComplete())
+                .isEqualTo("0cd1093030aaab0c8a8a9e91a5ab396e0c1ddc0fbe886331e50414a48e438bfd");
         assertThat(coverage.getRowCount()).isEqualTo(6);
     }
 
