@@ -31,6 +31,7 @@ import io.ruthven.protocol.wire.MembershipChange;
 import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.protocol.wire.SliceStatus;
 import io.ruthven.protocol.wire.UnlistedAction;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.runtime.EventLoop;
@@ -365,6 +366,12 @@ public final class RuthvenClient implements AutoCloseable {
             // A replica of release 0.3.0 lacks the query, and serves only an unsharded cluster.
             return new Versioned<>(0, SliceMap.UNSHARDED);
         });
+    }
+
+    /** Returns the state of the slice checkpoints for one shard server, or for none if {@code shardId} is 0. */
+    public CompletableFuture<SliceStatus> getSliceStatus(int shardId, long probedPosition) {
+        return query(new Query.SliceStatus(shardId, probedPosition))
+                .thenApply(answer -> SliceStatus.decode(new ByteReader(answer.value())));
     }
 
     /** Returns the encoded answer to any query. Every query but a position read is linearizable. */

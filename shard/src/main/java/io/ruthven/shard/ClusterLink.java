@@ -1,14 +1,12 @@
 package io.ruthven.shard;
 
 import io.ruthven.client.RuthvenClient;
-import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.RegisterShard;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.wire.ErrorCode;
-import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.SliceStatus;
 import io.ruthven.runtime.EventLoop;
@@ -75,8 +73,8 @@ final class ClusterLink {
     private void pollStatus() {
         isPolling = true;
         long pollNumber = ++pollCount;
-        var unused = client.query(new Query.SliceStatus(registration.shardId(), 0))
-                .whenComplete((answer, failure) -> loop.execute(() -> {
+        var unused = client.getSliceStatus(registration.shardId(), 0)
+                .whenComplete((next, failure) -> loop.execute(() -> {
                     isPolling = false;
                     loop.schedule(pollIntervalNs, () -> {
                         if (pollCount == pollNumber) {
@@ -85,7 +83,7 @@ final class ClusterLink {
                     });
                     pollIntervalNs = Math.min(MAX_POLL_INTERVAL_NS, pollIntervalNs * 3 / 2);
                     if (failure == null) {
-                        acceptStatus(SliceStatus.decode(new ByteReader(answer.value())));
+                        acceptStatus(next);
                     } else if (RequestFailedException.fromCause(failure).getCode() == ErrorCode.HISTORY_CONFLICT) {
                         throw new RolledBackException(registration.shardId(), status.watermark());
                     }

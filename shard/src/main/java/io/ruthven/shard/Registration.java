@@ -2,12 +2,10 @@ package io.ruthven.shard;
 
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ConfigException;
-import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.RegisterShard;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.slice.SliceMap;
-import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.SliceStatus;
 import io.ruthven.protocol.wire.Watermark;
@@ -123,13 +121,12 @@ final class Registration {
                 .max(Comparator.naturalOrder())
                 .map(name -> new Watermark(name.position(), name.term()))
                 .orElse(Watermark.NONE);
-        var unused = client.query(new Query.SliceStatus(command.shardId(), newest.position()))
-                .whenComplete((answer, failure) -> loop.execute(() -> {
+        var unused = client.getSliceStatus(command.shardId(), newest.position())
+                .whenComplete((status, failure) -> loop.execute(() -> {
                     if (failure != null) {
                         retryRequest(failure, () -> requestStatus(command));
                         return;
                     }
-                    SliceStatus status = SliceStatus.decode(new ByteReader(answer.value()));
                     if (status.probedTerm() != newest.term()) {
                         throw new RolledBackException(command.shardId(), newest);
                     }

@@ -1,6 +1,9 @@
 package io.ruthven.shard;
 
+import io.ruthven.client.ClientSettings;
+import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.client.config.ConfigException;
 import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.protocol.Sha256;
 import io.ruthven.server.process.HeapTuning;
@@ -8,7 +11,15 @@ import io.ruthven.server.process.ServerProcess;
 import io.ruthven.server.security.PrincipalFile;
 import io.ruthven.server.settings.ReplicaSettings;
 import io.ruthven.server.settings.ShardSettings;
+import io.ruthven.shard.file.SliceRewind;
+import io.ruthven.storage.file.DataDirectory;
+import io.ruthven.storage.file.DiskDirectory;
+import io.ruthven.storage.sealed.SealedFileNames;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +29,27 @@ public final class ShardProcess extends ServerProcess {
 
     private ShardProcess(ClusterConfig config, Path dataDirectory) {
         super(config, dataDirectory);
+    }
+
+    /** Does {@link SliceRewind#moveForeignFiles} for a stopped shard server, with its credential. */
+    public static List<String> rewindFiles(Path configFile, int shardId, Path dataDirectory) {
+        if (!Files.isRegularFile(dataDirectory.resolve(SealedFileNames.SHARD_IDENTITY))) {
+            throw new ConfigException(dataDirectory + " is not the data directory of a shard server");
+        }
+        try (DataDirectory directory = DiskDirectory.open(dataDirectory);
+                RuthvenClient client = RuthvenClient.connect(
+                        ClusterConfig.loadForReplica(configFile, shardId), ClientSettings.DEFAULT)) {
+            UUID clusterId = Objects.requireNonNull(ShardIdentity.readFile(directory, shardId))
+                    .clusterId();
+            client.getSliceMap().join();
+            if (!clusterId.equals(client.getClusterId())) {
+                throw new ConfigException("the data directory belongs to cluster " + clusterId
+                        + ", but the configured replicas to cluster " + client.getClusterId());
+            }
+            return SliceRewind.moveForeignFiles(
+                    directory,
+                    position -> client.getSliceStatus(0, position).join().probedTerm());
+        }
     }
 
     /** Starts shard server {@code shardId} of {@code configFile}, with default thread counts for {@code coreCount} cores. */

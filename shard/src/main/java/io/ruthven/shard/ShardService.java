@@ -1,15 +1,18 @@
 package io.ruthven.shard;
 
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.RegisterShard;
 import io.ruthven.protocol.command.RetractHeld;
 import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.feed.FeedEvent;
 import io.ruthven.protocol.slice.CopyState;
+import io.ruthven.protocol.slice.ServedCopies;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Responder;
+import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.rows.slice.Slice;
@@ -27,8 +30,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +60,7 @@ final class ShardService implements ShardContext, CopyManager.Listener {
     private final List<ShardExtension> extensions;
     private final Queue<WaitingRequest> waitingRequests =
             new PriorityQueue<>(Comparator.comparingLong(WaitingRequest::position));
+    private final long maxCopyBytes;
     private final long startNs;
     private boolean hasReplayed;
 
@@ -67,6 +73,7 @@ final class ShardService implements ShardContext, CopyManager.Listener {
         Platform platform = client.getPlatform();
         this.client = client;
         this.settings = settings;
+        maxCopyBytes = limits.getMaxCopyBytes();
         loop = client.getLoop();
         startNs = platform.getClock().getMonotonicNs();
         name = "shard server " + start.command().shardId();
@@ -225,6 +232,12 @@ final class ShardService implements ShardContext, CopyManager.Listener {
 
     /** Returns false if no extension handles {@code request}. */
     boolean handleRequest(Request request, Responder responder) {
+        if (request instanceof Request.GetServedCopies) {
+            ByteWriter writer = new ByteWriter();
+            describeCopies().encode(writer);
+            responder.respond(new Response.Data(writer.toByteArray()));
+            return true;
+        }
         return extensions.stream().anyMatch(extension -> extension.handleRequest(request, responder));
     }
 
@@ -237,6 +250,13 @@ final class ShardService implements ShardContext, CopyManager.Listener {
             result.completeExceptionally(
                     new RequestFailedException(ErrorCode.NOT_ASSIGNED, name + " holds no copy of piece " + pieceIndex));
         }
+    }
+
+    private ServedCopies describeCopies() {
+        Set<Integer> slices = copies.listRankedSlices().stream()
+                .filter(slice -> !isReplaying() && findRefusal(slice) == null)
+                .collect(Collectors.toSet());
+        return new ServedCopies(slices, copies.countCopyBytes(), maxCopyBytes);
     }
 
     private void onStatus() {

@@ -63,10 +63,10 @@ public final class StatusCommand extends ClientCommand {
                 || status.findLeaderId().isEmpty()) {
             return null;
         }
-        return client.getSliceMap()
+        return client.getSliceStatus(0, 0)
                 .orTimeout(SLICE_MAP_TIMEOUT_S, TimeUnit.SECONDS)
-                .handle((map, failure) ->
-                        failure == null && map.value().isSharded() ? SliceHealth.fromStatus(map.value(), status) : null)
+                .thenCompose(slices -> SliceHealth.queryServers(client, slices, status))
+                .exceptionally(failure -> null)
                 .join();
     }
 
@@ -77,18 +77,20 @@ public final class StatusCommand extends ClientCommand {
                         slices == null
                                 ? null
                                 : new JsonObject()
-                                        .put("count", slices.map().getSliceCount())
+                                        .put("count", slices.getMap().getSliceCount())
                                         .put("under_replicated", slices.countUnderReplicated())
-                                        .put("unavailable", slices.countUnavailable()));
+                                        .put("unavailable", slices.countUnavailable())
+                                        .put("stable_position", slices.status().stablePosition()));
     }
 
-    /** A shard server's disk holds no rows, so replacing it costs as much as stopping it. */
     private static JsonObject describeShardHealth(@Nullable SliceHealth slices, int id) {
-        Boolean isSafe = slices == null ? null : slices.isSafeToStop(id);
         return new JsonObject()
                 .put("condition", null)
-                .put("safe_to_stop", isSafe)
-                .put("safe_to_replace", isSafe);
+                .put("safe_to_stop", slices == null ? null : slices.isSafeToStop(id))
+                .put("safe_to_replace", slices == null ? null : slices.isSafeToReplace(id))
+                .put(
+                        "slices",
+                        slices == null ? null : slices.getMap().listSlices(id).size());
     }
 
     private static JsonObject describeReplica(ClusterStatus status, ReplicaStatus replica, JsonObject health) {

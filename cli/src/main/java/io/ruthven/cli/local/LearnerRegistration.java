@@ -4,6 +4,7 @@ import io.ruthven.client.config.ClusterProperties;
 import io.ruthven.client.config.ConfigException;
 import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.client.config.ReplicaAddress;
+import io.ruthven.client.config.ShardAddress;
 import io.ruthven.client.file.OutputFile;
 import io.ruthven.server.security.CredentialStore;
 import io.ruthven.server.security.Principal;
@@ -33,20 +34,36 @@ public final class LearnerRegistration {
      */
     public static Path addLearner(Path configFile, LearnerAddress learner, @Nullable Path certificateFile)
             throws IOException {
-        Principal principal = Principal.ofLearner(learner.getId());
+        return addServer(
+                configFile,
+                learner.replica(),
+                learner.formatText(),
+                Principal.ofLearner(learner.getId()),
+                certificateFile);
+    }
+
+    /** Does {@link #addLearner} for a shard server. */
+    public static Path addShard(Path configFile, ShardAddress shard, @Nullable Path certificateFile)
+            throws IOException {
+        return addServer(
+                configFile, shard.replica(), shard.formatText(), Principal.ofShard(shard.getId()), certificateFile);
+    }
+
+    private static Path addServer(
+            Path configFile, ReplicaAddress server, String lines, Principal principal, @Nullable Path certificateFile)
+            throws IOException {
         try (CredentialStore store =
-                new CredentialStore(configFile, ClusterProperties.parse(appendLearner(configFile, learner)))) {
+                new CredentialStore(configFile, ClusterProperties.parse(appendLines(configFile, lines)))) {
             for (ReplicaAddress other : ClusterProperties.readFile(configFile).listAllReplicas()) {
-                if (other.id() == learner.getId()
-                        || other.address().equals(learner.replica().address())) {
+                if (other.id() == server.id() || other.address().equals(server.address())) {
                     throw new ConfigException(configFile + " already has replica " + other.id() + " at "
                             + ReplicaAddress.formatAddress(other.address()));
                 }
             }
             // The configuration is written last, so an interrupted call leaves only a credential, which is replaced.
-            revokeCredentials(store, learner.getId());
+            revokeCredentials(store, server.id());
             store.issueCredential(principal, certificateFile);
-            replaceText(configFile, appendLearner(configFile, learner));
+            replaceText(configFile, appendLines(configFile, lines));
             return store.getSecretFile(principal.name());
         }
     }
@@ -68,8 +85,8 @@ public final class LearnerRegistration {
         }
     }
 
-    private static String appendLearner(Path configFile, LearnerAddress learner) throws IOException {
-        return Files.readString(configFile).stripTrailing() + "\n" + learner.formatText() + "\n";
+    private static String appendLines(Path configFile, String lines) throws IOException {
+        return Files.readString(configFile).stripTrailing() + "\n" + lines + "\n";
     }
 
     private static void revokeCredentials(CredentialStore store, int learnerId) throws IOException {

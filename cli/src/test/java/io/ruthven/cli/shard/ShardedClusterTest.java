@@ -49,7 +49,8 @@ class ShardedClusterTest {
             cluster.getReplica(4).kill();
             assertRowsAfterBatch(fixture, 1);
             JsonNode status = fixture.runJson("status");
-            assertThat(status.get("slices")).hasToString("{\"count\":256,\"under_replicated\":256,\"unavailable\":0}");
+            assertThat(status.get("slices"))
+                    .hasToString("{\"count\":256,\"under_replicated\":256,\"unavailable\":0,\"stable_position\":0}");
             assertThat(status.findValuesAsString("role")).endsWith("unreachable", "shard", "shard");
             assertThat(status.findValuesAsString("safe_to_stop")).endsWith("true", "false", "false");
 

@@ -18,7 +18,7 @@ public record ShardAddress(ReplicaAddress replica, String failureDomain) {
     }
 
     /** Returns the lines of cluster.properties that define this shard server. */
-    String formatText() {
+    public String formatText() {
         return ClusterProperties.formatReplica(PREFIX, replica) + "\n" + PREFIX + getId() + ".failure_domain="
                 + failureDomain;
     }

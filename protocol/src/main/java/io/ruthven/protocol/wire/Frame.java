@@ -76,6 +76,7 @@ public record Frame(long requestId, Message message) {
                 44,
                 Request.GetChangedLayout.class,
                 in -> new Request.GetChangedLayout(Watermark.decode(in), readCount(in), PieceHash.decode(in))),
+        new Type(27, Request.GetServedCopies.class, in -> new Request.GetServedCopies()),
         new Type(9, ListFiles.class, in -> new ListFiles(in.readVarLong())),
         new Type(10, FetchFile.class, in -> new FetchFile(in.readString(), in.readVarLong(), readCount(in))),
         new Type(67, Data.class, Frame::readData),

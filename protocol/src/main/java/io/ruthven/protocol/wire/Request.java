@@ -86,6 +86,9 @@ public sealed interface Request extends Message {
     /** Answered by {@link ReplicaStatus}, also during recovery. */
     record GetStatus() implements Request {}
 
+    /** Answered by a shard server with {@link Response.Data} that holds a {@code ServedCopies}. */
+    record GetServedCopies() implements Request {}
+
     /** Answered by {@link IntakeStatus}. Only the replicas that support state machine version 3 know it. */
     record GetIntakeStatus() implements Request {}
 

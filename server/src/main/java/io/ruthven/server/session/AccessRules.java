@@ -23,7 +23,10 @@ public final class AccessRules {
     /** A submission is always allowed; {@link #allowsCategory} then decides for each of its commands. */
     public static boolean allowsRequest(Principal principal, Request request) {
         Role role = principal.role();
-        if (role == Role.ADMINISTRATOR || request instanceof Request.Submit || request instanceof Request.GetStatus) {
+        if (role == Role.ADMINISTRATOR
+                || request instanceof Request.Submit
+                || request instanceof Request.GetStatus
+                || request instanceof Request.GetServedCopies) {
             return true;
         }
         if (request instanceof Request.Read read) {

@@ -1,13 +1,11 @@
 package io.ruthven.simulator.workload;
 
 import io.ruthven.client.ClientSettings;
-import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.CheckpointSlices;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.slice.CopyState;
 import io.ruthven.protocol.slice.SliceFile;
 import io.ruthven.protocol.slice.Slices;
-import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.SliceStatus;
 import io.ruthven.shard.file.SliceFileName;
 import io.ruthven.simulator.cluster.ShardDisk;
@@ -72,9 +70,7 @@ public final class SliceFileAudit {
     }
 
     private CompletableFuture<SliceStatus> queryStatus(int shardId) {
-        return client.getUncheckedClient()
-                .query(new Query.SliceStatus(shardId, 0))
-                .thenApply(answer -> SliceStatus.decode(new ByteReader(answer.value())));
+        return client.getUncheckedClient().getSliceStatus(shardId, 0);
     }
 
     /** An answer may be outdated, so a held position is false only if it lacked its files between two answers that have it. */
