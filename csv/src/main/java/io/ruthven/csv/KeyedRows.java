@@ -18,10 +18,13 @@ public final class KeyedRows<K, V> {
     public void addRow(K key, V value) {
         Row<V> earlier = rows.putIfAbsent(key, new Row<>(keyField.getLineNumber(), value));
         if (earlier != null && !earlier.value().equals(value)) {
-            throw keyField.createError(
-                    "line " + earlier.lineNumber()
-                            + " has the same key and different contents; if only some rows are input, pass --select-rows HEADER=VALUE");
+            throw keyField.createError(describeRepeat("line " + earlier.lineNumber()));
         }
+    }
+
+    /** Describes a row that contradicts the one at {@code firstLocation}. */
+    public static String describeRepeat(String firstLocation) {
+        return firstLocation + " has the same key and different contents; if only some rows are input, pass --select-rows HEADER=VALUE";
     }
 
     /** Returns the values by key, in file order. */

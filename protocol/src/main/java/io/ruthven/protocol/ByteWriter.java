@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Appends values to a growing, reusable array. {@link ByteReader} is its inverse. */
 public final class ByteWriter {
+    private static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 8;
     private static final int VARINT_BITS_PER_WORD = 56;
     private static final long CONTINUATION_BITS = 0x8080_8080_8080_8080L;
 
@@ -50,7 +51,8 @@ public final class ByteWriter {
     /** Ensures capacity for {@code byteCount} more bytes. */
     public void reserve(int byteCount) {
         if (byteCount > array.length - length) {
-            array = Arrays.copyOf(array, Math.max(Math.addExact(length, byteCount), array.length * 2));
+            int doubledLength = (int) Math.min(2L * array.length, MAX_ARRAY_LENGTH);
+            array = Arrays.copyOf(array, Math.max(Math.addExact(length, byteCount), doubledLength));
         }
     }
 

@@ -16,9 +16,9 @@ final class DeskNames {
     private final Set<String> reportedSpellings = new HashSet<>();
     private final Consumer<String> messagePrinter;
 
-    DeskNames(Collection<Account> currentAccounts, Consumer<String> messagePrinter) {
+    DeskNames(Collection<String> currentDesks, Consumer<String> messagePrinter) {
         this.messagePrinter = messagePrinter;
-        currentAccounts.forEach(account -> spellings.putIfAbsent(account.desk(), account.desk()));
+        currentDesks.forEach(desk -> spellings.putIfAbsent(desk, desk));
     }
 
     String parseDesk(CsvField field) {

@@ -8,7 +8,7 @@ import picocli.CommandLine.Command;
         description = "Load reference data, marks, fills and back-office bookings from CSV.",
         subcommands = {
             ReferenceDataCommands.Instruments.class,
-            ReferenceDataCommands.Accounts.class,
+            LoadAccountsCommand.class,
             LoadMarksCommand.class,
             LoadFillsCommand.class,
             LoadPositionsCommand.class,

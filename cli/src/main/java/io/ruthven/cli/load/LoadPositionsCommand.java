@@ -103,22 +103,12 @@ final class LoadPositionsCommand extends SortedLoadCommand {
         boolean usesBatches = usesBatches(rows);
         CompletableFuture<Boolean> mayFollowBatches = checkEarlierBookings(client);
         return reportRows(clients, rows::formatLocation, report -> {
-            BatchSubmitter batches = new BatchSubmitter(client, createRateLimiter(), report, rows.getLines());
-            rows.readRuns(
-                    run -> OpeningBatcher.createBatches(run, records, usesBatches, rows.getLines()),
-                    created -> created.forEach(batches::submitBatch));
-            batches.awaitAllResults();
+            submitBatches(clients, rows, report, run -> OpeningBatcher.createBatches(run, records, usesBatches, rows.getLines()));
             BatchedRowFinder finder = new BatchedRowFinder(client, records, report, mayFollowBatches);
             rows.getLines()
                     .submitLines(
                             new CommandSubmitter(clients, createRateLimiter(), report, finder), finder::recordCommand);
         });
-    }
-
-    @Override
-    boolean allowsEqualRows() {
-        // Two equal lots would otherwise be booked once, the second as a duplicate.
-        return false;
     }
 
     @Override

@@ -70,6 +70,12 @@ final class OpeningRecords implements SortedInput.Encoder {
         value.writeString(opening.id().equals(placeholderId) ? "" : opening.id().text());
     }
 
+    /** Two equal lots would be booked once, the second as a duplicate. */
+    @Override
+    public boolean mayRepeat(byte[] firstValue, byte[] value) {
+        return false;
+    }
+
     Row decodeRow(SortedRun run, int index) {
         ByteReader value = run.openValue(index);
         long lineNumber = value.readVarLong();

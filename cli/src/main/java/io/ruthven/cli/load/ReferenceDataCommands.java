@@ -29,7 +29,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 
-/** {@code load instruments} and {@code load accounts}. A column that an update omits keeps its value. */
+/** {@code load instruments}. A column that an update omits keeps its value. */
 final class ReferenceDataCommands {
     private ReferenceDataCommands() {}
 
@@ -60,28 +60,9 @@ final class ReferenceDataCommands {
             return true;
         }
 
-        /** Returns the property of {@code current} if {@code field} is absent or empty, unless {@code --value} states it. */
         final <V> V mergeField(
                 CsvField field, @Nullable T current, Function<T, V> property, Function<CsvField, V> parser) {
-            V value = current == null || isStated(field) ? parser.apply(field) : property.apply(current);
-            if (current != null
-                    && field.isMissingValueMarker()
-                    && currentDefinitions.values().stream().map(property).noneMatch(value::equals)) {
-                field.refuseMissingValueMarker();
-            }
-            return value;
-        }
-
-        /** Returns the keys of the {@code fields} that the current row states. */
-        static <K> Set<K> selectStated(Map<K, CsvField> fields) {
-            return fields.entrySet().stream()
-                    .filter(entry -> isStated(entry.getValue()))
-                    .map(Map.Entry::getKey)
-                    .collect(Collectors.toSet());
-        }
-
-        private static boolean isStated(CsvField field) {
-            return !field.isEmpty() || (field.isPresent() && field.getIndex() < 0);
+            return DefinitionFields.mergeField(field, current, currentDefinitions.values(), property, parser);
         }
     }
 
@@ -158,7 +139,7 @@ final class ReferenceDataCommands {
                 Instrument instrument = parser.get();
                 instruments.addRow(instrument.id(), instrument);
                 return canUpdateFields
-                        ? new UpdateInstrument(instrument, selectStated(fields))
+                        ? new UpdateInstrument(instrument, DefinitionFields.selectStated(fields))
                         : new PutInstrument(instrument);
             };
         }
@@ -170,48 +151,6 @@ final class ReferenceDataCommands {
 
         private static int parseScale(CsvField field, int defaultScale) {
             return field.isEmpty() ? defaultScale : field.getInt(0, Decimals.MAX_SCALE);
-        }
-    }
-
-    @Command(
-            name = "accounts",
-            description = {
-                "Define or update accounts. A column that an update omits keeps its value.",
-                "Columns: account_id, name; optional desk."
-            })
-    static final class Accounts extends DefinitionCommand<Account> {
-        private static final CsvColumn ID = CsvColumn.ofText("account_id");
-        private static final CsvColumn NAME = CsvColumn.ofText("name", "account_name");
-
-        @Override
-        void fetchDefinitions(RuthvenClient client) {
-            client.listAccounts().join().value().forEach(account -> currentDefinitions.put(account.id(), account));
-        }
-
-        @Override
-        List<CsvColumn> getRequiredColumns() {
-            return currentDefinitions.isEmpty() ? List.of(ID, NAME) : List.of(ID);
-        }
-
-        @Override
-        RowParser createParser(CsvInput input, FieldResolver resolver) {
-            CsvField id = input.getField(ID);
-            CsvField name = input.getField(NAME);
-            CsvField desk = input.getField(CsvColumn.ofText("desk", "desk_name", "trading_desk"));
-            DeskNames desks = new DeskNames(currentDefinitions.values(), this::printMessage);
-            Map<UpdateAccount.Field, CsvField> fields =
-                    Map.of(UpdateAccount.Field.NAME, name, UpdateAccount.Field.DESK, desk);
-            KeyedRows<Integer, Account> accounts = new KeyedRows<>(id);
-            return () -> {
-                int accountId = id.getInt(1, Integer.MAX_VALUE);
-                Account current = currentDefinitions.get(accountId);
-                Account account = new Account(
-                        accountId,
-                        mergeField(name, current, Account::name, CsvField::getNameText),
-                        mergeField(desk, current, Account::desk, desks::parseDesk));
-                accounts.addRow(account.id(), account);
-                return canUpdateFields ? new UpdateAccount(account, selectStated(fields)) : new PutAccount(account);
-            };
         }
     }
 }

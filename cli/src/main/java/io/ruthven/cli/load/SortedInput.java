@@ -39,6 +39,9 @@ final class SortedInput implements SegmentReader, Closeable {
         long getKey(Command command);
 
         void encodeValue(Command command, ByteWriter value);
+
+        /** Returns whether a row may have the key of an earlier one, given what {@link #encodeValue} wrote for both. */
+        boolean mayRepeat(byte[] firstValue, byte[] value);
     }
 
     /** Two rows with one key. */
@@ -118,11 +121,11 @@ final class SortedInput implements SegmentReader, Closeable {
         return lines;
     }
 
-    /** Returns the first row that has the key of an earlier one, and other contents if {@code allowsEqualRows}. */
-    Optional<Repeat> findFirstRepeat(boolean allowsEqualRows) {
+    /** Returns the first row that has the key of an earlier one, and may not. */
+    Optional<Repeat> findFirstRepeat() {
         List<Repeat> repeats = new ArrayList<>();
         readRuns(
-                run -> Optional.ofNullable(findFirstRepeat(run, allowsEqualRows)),
+                run -> Optional.ofNullable(findFirstRepeat(run)),
                 found -> found.ifPresent(repeats::add));
         return repeats.stream().min(Comparator.comparingLong(Repeat::lineNumber));
     }
@@ -139,19 +142,19 @@ final class SortedInput implements SegmentReader, Closeable {
         }
     }
 
-    private static @Nullable Repeat findFirstRepeat(SortedRun run, boolean allowsEqualRows) {
+    private @Nullable Repeat findFirstRepeat(SortedRun run) {
         Repeat first = null;
         for (int start = 0, end = 1; start < run.getRecordCount(); start = end++) {
             while (end < run.getRecordCount() && run.getKey(end) == run.getKey(start)) {
                 end++;
             }
-            Repeat repeat = end - start == 1 ? null : findRepeatOfKey(run, start, end, allowsEqualRows);
+            Repeat repeat = end - start == 1 ? null : findRepeatOfKey(run, start, end);
             first = repeat != null && (first == null || repeat.lineNumber < first.lineNumber) ? repeat : first;
         }
         return first;
     }
 
-    private static @Nullable Repeat findRepeatOfKey(SortedRun run, int start, int end, boolean allowsEqualRows) {
+    private @Nullable Repeat findRepeatOfKey(SortedRun run, int start, int end) {
         NavigableMap<Long, byte[]> valuesByLine = new TreeMap<>();
         for (int index = start; index < end; index++) {
             ByteReader value = run.openValue(index);
@@ -159,7 +162,7 @@ final class SortedInput implements SegmentReader, Closeable {
         }
         var first = valuesByLine.pollFirstEntry();
         return valuesByLine.entrySet().stream()
-                .filter(row -> !allowsEqualRows || !Arrays.equals(row.getValue(), first.getValue()))
+                .filter(row -> !encoder.mayRepeat(first.getValue(), row.getValue()))
                 .map(row -> new Repeat(first.getKey(), row.getKey()))
                 .findFirst()
                 .orElse(null);

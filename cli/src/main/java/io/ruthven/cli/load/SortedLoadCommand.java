@@ -2,6 +2,7 @@ package io.ruthven.cli.load;
 
 import io.ruthven.cli.framework.CommandFailedException;
 import io.ruthven.cli.framework.ExitStatus;
+import io.ruthven.cli.load.sort.SortedRun;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import picocli.CommandLine.Option;
 
 /** Loads files whose rows do not depend on each other, so that they can be parsed in parallel, sorted and sent in batches. */
@@ -30,9 +32,6 @@ abstract class SortedLoadCommand extends CsvLoadCommand {
 
     private String firstLocation = "";
 
-    /** Returns whether two rows with one key are accepted if their contents are equal. */
-    abstract boolean allowsEqualRows();
-
     /** Describes a row that has the key of the one at {@code firstLocation}, such as "line 7". */
     abstract String describeRepeat(String firstLocation);
 
@@ -40,6 +39,21 @@ abstract class SortedLoadCommand extends CsvLoadCommand {
 
     final boolean usesBatches(SortedInput rows) {
         return rows.countRows() >= minBatchedRowCount;
+    }
+
+    final boolean isRereading() {
+        return repeatedLineNumber != 0;
+    }
+
+    /** Sends the batches that {@code batcher} makes of each run, on any thread, and waits for their results. */
+    final void submitBatches(
+            List<RuthvenClient> clients,
+            SortedInput rows,
+            LoadReport report,
+            Function<SortedRun, List<BatchSubmitter.Batch>> batcher) {
+        BatchSubmitter submitter = new BatchSubmitter(clients.get(0), createRateLimiter(), report, rows.getLines());
+        rows.readRuns(batcher, batches -> batches.forEach(submitter::submitBatch));
+        submitter.awaitAllResults();
     }
 
     /** The parser calls this for each row. */
@@ -66,7 +80,7 @@ abstract class SortedLoadCommand extends CsvLoadCommand {
             if (!isResolved) {
                 return reportRowsAsUnknown(clients, List.copyOf(inputsByLineOffset.values()));
             }
-            Optional<SortedInput.Repeat> repeat = rows.findFirstRepeat(allowsEqualRows());
+            Optional<SortedInput.Repeat> repeat = rows.findFirstRepeat();
             if (repeat.isPresent()) {
                 long lineOffset = rows.getLineOffset(repeat.get().lineNumber());
                 refuseRepeat(repeat.get(), rows, Objects.requireNonNull(inputsByLineOffset.get(lineOffset)), resolver);

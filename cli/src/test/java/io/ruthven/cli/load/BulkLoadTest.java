@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.cli.testing.ClusterFixture;
 import io.ruthven.cli.testing.CommandResult;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.protocol.command.Account;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Each test opens its own instruments, in the same accounts and on the same date. */
-class BulkPositionsTest {
+class BulkLoadTest {
     private static final String HEADER = "account_id,instrument_id,quantity,cash,reason,booking_id\n";
     private static final String DATE = "2026-03-02";
     private static final int ACCOUNT_COUNT = 600;
@@ -109,6 +111,24 @@ class BulkPositionsTest {
                             .findValue("row_count")
                             .asLong())
                     .isEqualTo(rows.size());
+        }
+    }
+
+    @Test
+    void batchesOfAccountsKeepOmittedFieldsAndRefuseContradictions() {
+        String header = "account_id,name,desk\n";
+        cluster.loadCsv("accounts", header + "9002,b,Rates\n9001,a,RATES\n9002,b,rates\n", "--min-batched-rows", 1)
+                .assertExitStatus(0);
+        cluster.loadCsv("accounts", header + "9003,c,\n9001,renamed,\n9002,b,Credit\n", "--min-batched-rows", 1)
+                .assertExitStatus(0);
+
+        assertThat(cluster.loadCsv("accounts", header + "9004,d,\n9001,x,\n9004,e,\n", "--min-batched-rows", 1)
+                        .assertExitStatus(2)
+                        .err())
+                .contains("line 4", "line 2 has the same key and different contents");
+        try (RuthvenClient client = RuthvenClient.connect(cluster.getCluster().getConfigFile())) {
+            assertThat(client.listAccounts().join().value())
+                    .endsWith(new Account(9001, "renamed", "Rates"), new Account(9002, "b", "Credit"), new Account(9003, "c", ""));
         }
     }
 
