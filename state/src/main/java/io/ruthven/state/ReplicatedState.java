@@ -94,7 +94,7 @@ final class ReplicatedState {
                 catalogs.getCuts().getEndOfDayPositionBefore(endOfDay == null ? LocalDate.MAX : endOfDay.tradeDate()),
                 ledger.getSourceStatistics(),
                 reference.getInstruments(),
-                reference.getAccounts(),
+                catalogs.findShards() == null ? reference.getAccounts() : List.of(),
                 catalogs.getMarks().findCutMarks(cut.marksVersion(), reference),
                 positions.takeSnapshot(),
                 () -> CutSplits.listEntries(reference),

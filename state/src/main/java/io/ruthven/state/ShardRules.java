@@ -43,6 +43,7 @@ final class ShardRules {
         }
         ReferenceCatalog reference = catalogs.getReference();
         if (!reference.getInstruments().isEmpty()
+                || reference.getAccountIds().getIdCount() > 0
                 || !reference.getRetiredIds().isEmpty()
                 || catalogs.getCuts().hasCuts()) {
             return Result.ofRejected(Reason.CLUSTER_NOT_EMPTY);

@@ -14,6 +14,7 @@ import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.OpeningPosition;
+import io.ruthven.protocol.command.PutAccounts;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
@@ -48,6 +49,25 @@ class ShardedBookingTest {
 
     private final ShardedFixture sharded = new ShardedFixture(new StartSharding(256));
     private final StateFixture state = sharded.state;
+
+    @Test
+    void votersKeepOnlyTheIdsOfAccounts() {
+        int emptyLength = state.checkpoints.get(state.requireApplied(new Checkpoint())).length;
+        PutAccounts.Builder accounts = new PutAccounts.Builder();
+        for (int id = 3; id < 20_000; id++) {
+            while (!accounts.tryAddAccount(new Account(id, "account-" + id, "desk"))) {
+                state.requireApplied(accounts.takeCommand());
+            }
+        }
+        state.requireApplied(accounts.takeCommand());
+        state.restartMachine(1);
+
+        // The change digests of the buckets grow to 10 bytes each.
+        assertThat(state.checkpoints.lastEntry().getValue()).hasSizeLessThan(emptyLength + 3000);
+        state.requireApplied(Fill.of(createId("known"), 19_999, STOCK, BigDecimal.ONE, BigDecimal.ONE));
+        state.requireRejected(
+                Fill.of(createId("unknown"), 20_000, STOCK, BigDecimal.ONE, BigDecimal.ONE), Reason.UNKNOWN_ACCOUNT);
+    }
 
     @Test
     void changeAboveTheMaximumMagnitudeReadsItsRowAndLeavesItsIdentityFree() {

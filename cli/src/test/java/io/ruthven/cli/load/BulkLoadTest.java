@@ -85,7 +85,7 @@ class BulkLoadTest {
             assertThat(countRows(loadPositions(cluster, 1, file), "applied")).isEqualTo(ACCOUNT_COUNT);
             assertThat(countRows(loadPositions(cluster, 1, file), "duplicate")).isEqualTo(ACCOUNT_COUNT);
         }
-        assertThat(readPosition(cluster) - firstPosition).isLessThan(3 * 256 + 10);
+        assertThat(readPosition(cluster) - firstPosition).isLessThan(2 * ACCOUNT_COUNT);
     }
 
     @Test

@@ -40,6 +40,7 @@ public final class ClusterReader {
     public static boolean isShardQuery(Query query) {
         return query instanceof Query.Positions
                 || query instanceof Query.Rows
+                || query == Query.Table.ACCOUNTS
                 || (query instanceof Query.Lookup lookup && lookup.filter().table() == Query.Table.ACCOUNTS);
     }
 
@@ -77,6 +78,9 @@ public final class ClusterReader {
     }
 
     private CompletableFuture<ReadAnswer> startShardQuery(Query query) {
+        if (query == Query.Table.ACCOUNTS) {
+            return openOnShards(new Selection.Accounts(List.of(), Scope.ALL)).thenCompose(AnswerCollector::collectList);
+        }
         if (query instanceof Query.Lookup lookup) {
             ReferenceFilter filter = lookup.filter();
             Scope scope = filter.includesNumericNames() ? Scope.NUMERIC_NAMES : Scope.ONLY_KEYS;

@@ -20,7 +20,6 @@ public final class KeyIndexer {
     private static final int PAGE_SLOTS = 1 << SLOT_BITS;
     private static final int SLOT_MASK = PAGE_SLOTS - 1;
     private static final int MAX_KEYS_PER_PAGE = PAGE_SLOTS * 5 / 8;
-    private static final int PREFETCH_KEY_COUNT = 64;
 
     // A slot holds a key in its high half and the index plus 1 in its low half. These two values follow the slots.
     private static final int PAGE_KEY_COUNT = PAGE_SLOTS;
@@ -70,29 +69,6 @@ public final class KeyIndexer {
         index = freeIndexes.isEmpty() ? indexCount++ : freeIndexes.pop();
         insertEntry(((long) key << Integer.SIZE) | (index + 1));
         return index;
-    }
-
-    /** Does {@link #addKey} for each of {@code keys}, in groups whose cache misses overlap. No other thread may read yet. */
-    public void addKeys(int[] keys) {
-        if (indexCount == 0) {
-            // The lowest power of two of pages that holds the keys, so that few pages split.
-            long[][] pages = new long[Math.max(1, Integer.highestOneBit(2 * (keys.length / MAX_KEYS_PER_PAGE)))][];
-            Arrays.setAll(pages, index -> createPage(Integer.numberOfTrailingZeros(pages.length)));
-            directory = pages;
-        }
-        for (int start = 0; start < keys.length; start += PREFETCH_KEY_COUNT) {
-            int end = Math.min(keys.length, start + PREFETCH_KEY_COUNT);
-            long sum = 0;
-            for (int index = start; index < end; index++) {
-                int hash = hashKey(keys[index]);
-                long[] page = getPage(hash);
-                sum += page[hash & SLOT_MASK] + page[PAGE_KEY_COUNT];
-            }
-            Prefetch.keepLoads(sum);
-            for (int index = start; index < end; index++) {
-                addKey(keys[index]);
-            }
-        }
     }
 
     /** Returns one more than the highest index that a key has ever had. */

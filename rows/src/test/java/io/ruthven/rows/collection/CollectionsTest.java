@@ -44,21 +44,6 @@ class CollectionsTest {
     }
 
     @Test
-    void indexerAddsManyKeysAtOnceLikeOneByOne() {
-        for (int keyCount : new int[] {0, 1, 159, 160, 20_479, 20_480}) {
-            KeyIndexer indexer = new KeyIndexer(7);
-            indexer.addKeys(IntStream.range(0, keyCount).map(index -> 2 * index).toArray());
-            indexer.addKeys(
-                    IntStream.range(0, 3 * keyCount).map(index -> 2 * index).toArray());
-
-            assertThat(indexer.getIndexCount()).isEqualTo(3 * keyCount);
-            assertThat(IntStream.range(0, 3 * keyCount))
-                    .allMatch(index -> indexer.findIndex(2 * index) == index
-                            && indexer.findIndex(2 * index + 1) == KeyIndexer.NO_INDEX);
-        }
-    }
-
-    @Test
     void indexerReusesTheIndexesOfRemovedKeys() {
         KeyIndexer indexer = new KeyIndexer(7);
         IntStream.range(0, 10_000).forEach(index -> indexer.addKey(index + 1));

@@ -107,6 +107,7 @@ public final class Catalogs {
 
     public void startSharding(StartSharding start) {
         shards = new ShardCatalog(start);
+        reference.discardAccounts();
     }
 
     /** Adds a cut at the current position. */
@@ -306,6 +307,7 @@ public final class Catalogs {
             writer.writeBoolean(shards != null);
             if (shards != null) {
                 shards.encode(writer);
+                reference.getAccountIds().encode(writer);
             }
         }
     }
@@ -336,6 +338,8 @@ public final class Catalogs {
         }
         if (log.hasFeature(Feature.SHARD_SERVERS) && reader.readBoolean()) {
             catalogs.shards = ShardCatalog.decode(reader);
+            catalogs.reference.discardAccounts();
+            catalogs.reference.getAccountIds().decode(reader);
         }
         catalogs.recentCountAtCheckpoint = catalogs.getRecentCount();
         if (log.getVersion() == 1) {

@@ -8,8 +8,10 @@ import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.IdBlock;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Split;
+import io.ruthven.rows.collection.IdBitmap;
 import io.ruthven.rows.collection.PackedMap;
 import io.ruthven.rows.collection.PersistentMap;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -22,7 +24,14 @@ public final class ReferenceCatalog {
     public record Version1Action(int instrumentId, long position) {}
 
     private PackedMap<Instrument> instruments;
-    private PackedMap<Account> accounts;
+    private final IdBitmap accountIds;
+
+    /** Null once shard servers hold the accounts, of which 50 million would take 2 GB here. */
+    private @Nullable PackedMap<Account> accounts;
+
+    /** Replaced whenever an account may have changed. */
+    private Object accountsVersion = new Object();
+
     private PersistentMap<Integer, Version1Action> version1Actions;
     private ActionCatalog actions;
     private List<String> principals = List.of();
@@ -39,6 +48,7 @@ public final class ReferenceCatalog {
 
     public ReferenceCatalog() {
         instruments = new PackedMap<>(Instrument::encode, Instrument::decode);
+        accountIds = new IdBitmap();
         accounts = new PackedMap<>(Account::encode, Account::decode);
         version1Actions = new PersistentMap<>();
         actions = ActionCatalog.EMPTY;
@@ -48,7 +58,9 @@ public final class ReferenceCatalog {
 
     private ReferenceCatalog(ReferenceCatalog original) {
         instruments = original.instruments;
+        accountIds = original.accountIds.copy();
         accounts = original.accounts;
+        accountsVersion = original.accountsVersion;
         version1Actions = original.version1Actions;
         actions = original.actions;
         principals = original.principals;
@@ -82,13 +94,19 @@ public final class ReferenceCatalog {
         return instruments.values();
     }
 
-    /** Returns an immutable view in ID order, which is the same object until an account changes. */
+    /** Returns an immutable view in ID order, which is the same object until an account changes. Requires an unsharded cluster. */
     public Collection<Account> getAccounts() {
-        return accounts.values();
+        return requireAccounts().values();
     }
 
-    public int[] copyAccountIds() {
-        return accounts.copyKeys();
+    /** Returns the live set, which only this catalog changes. */
+    public IdBitmap getAccountIds() {
+        return accountIds;
+    }
+
+    /** Returns an object that is the same until an account may have changed. */
+    public Object getAccountsVersion() {
+        return accountsVersion;
     }
 
     public void putInstrument(Instrument instrument) {
@@ -97,15 +115,30 @@ public final class ReferenceCatalog {
     }
 
     public boolean hasAccount(int accountId) {
-        return accounts.containsKey(accountId);
+        return accountIds.containsId(accountId);
     }
 
+    /** Requires an unsharded cluster. */
     public @Nullable Account findAccount(int accountId) {
-        return accounts.get(accountId);
+        return requireAccounts().get(accountId);
     }
 
     public void putAccount(Account account) {
-        accounts = accounts.put(account.id(), account);
+        accountIds.addId(account.id());
+        PackedMap<Account> previous = accounts;
+        accounts = previous == null ? null : previous.put(account.id(), account);
+        if (previous == null || !previous.equals(accounts)) {
+            accountsVersion = new Object();
+        }
+    }
+
+    /** From now on, keeps only the IDs of accounts, which {@link #encode} does not write. */
+    void discardAccounts() {
+        accounts = null;
+    }
+
+    private PackedMap<Account> requireAccounts() {
+        return Objects.requireNonNull(accounts, "the accounts are on shard servers");
     }
 
     /** Removes all that is known of an instrument, except that its ID is taken. */
@@ -198,7 +231,11 @@ public final class ReferenceCatalog {
 
     void encode(ByteWriter writer, int version) {
         instruments.writeValues(writer);
-        accounts.writeValues(writer);
+        if (accounts == null) {
+            writer.writeVarLong(0);
+        } else {
+            accounts.writeValues(writer);
+        }
         writer.writeList(
                 version1Actions.values(),
                 (action, output) -> output.writeInt(action.instrumentId()).writeVarLong(action.position()));
@@ -216,7 +253,8 @@ public final class ReferenceCatalog {
     static ReferenceCatalog decode(ByteReader reader, int version) {
         ReferenceCatalog catalog = new ReferenceCatalog();
         catalog.instruments = catalog.instruments.readValues(reader, Instrument::id);
-        catalog.accounts = catalog.accounts.readValues(reader, Account::id);
+        catalog.accounts = catalog.requireAccounts().readValues(reader, Account::id);
+        Arrays.stream(catalog.accounts.copyKeys()).forEach(catalog.accountIds::addId);
         catalog.scaleCache =
                 catalog.scaleCache.ensureCapacity(catalog.getInstruments().size());
         for (int count = reader.readVarInt(reader.getRemaining()); count > 0; count--) {

@@ -9,6 +9,7 @@ import io.ruthven.protocol.command.RemoveCopy;
 import io.ruthven.protocol.command.StartSharding;
 import io.ruthven.protocol.feed.ChangeDigests;
 import io.ruthven.protocol.slice.SliceMap;
+import io.ruthven.rows.collection.IdBitmap;
 import io.ruthven.rows.collection.PersistentMap;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,7 +28,7 @@ public final class ShardCatalog {
     private final ChangeDigests changeDigests = new ChangeDigests();
     private PersistentMap<Integer, RegisterShard> registrations = new PersistentMap<>();
     private PersistentMap<Long, CutReports> unconfirmedCuts = new PersistentMap<>();
-    private RetiredIds instrumentsWithRows = RetiredIds.EMPTY;
+    private IdBitmap instrumentsWithRows = new IdBitmap();
 
     ShardCatalog(StartSharding start) {
         this(new SliceMap(Collections.nCopies(start.sliceCount(), List.of())), new RowCatalog(start));
@@ -108,9 +109,7 @@ public final class ShardCatalog {
     }
 
     public void markHasRows(int instrumentId) {
-        if (!hasRows(instrumentId)) {
-            instrumentsWithRows = instrumentsWithRows.withId(instrumentId);
-        }
+        instrumentsWithRows.addId(instrumentId);
     }
 
     /** May also return the reports of a released cut, until {@link #removeReportsUnless}. */
@@ -138,7 +137,7 @@ public final class ShardCatalog {
         copy.durability = durability.copy();
         copy.registrations = registrations;
         copy.unconfirmedCuts = unconfirmedCuts;
-        copy.instrumentsWithRows = instrumentsWithRows;
+        copy.instrumentsWithRows = instrumentsWithRows.copy();
         return copy;
     }
 
@@ -162,7 +161,7 @@ public final class ShardCatalog {
         reader.readList(input -> (RegisterShard) CommandType.REGISTER_SHARD.decodeBody(input))
                 .forEach(catalog::registerShard);
         reader.readList(CutReports::decode).forEach(catalog::putReports);
-        catalog.instrumentsWithRows = RetiredIds.decode(reader);
+        catalog.instrumentsWithRows.decode(reader);
         return catalog;
     }
 }

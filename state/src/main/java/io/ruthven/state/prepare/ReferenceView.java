@@ -1,17 +1,18 @@
 package io.ruthven.state.prepare;
 
+import io.ruthven.rows.collection.IdBitmap;
 import io.ruthven.rows.collection.KeyIndexer;
 import io.ruthven.rows.collection.Prefetch;
 
 /** The accounts and instruments, as any thread may read them while the sequencer changes them. */
-public record ReferenceView(KeyIndexer accountIds, InstrumentView instruments) {
+public record ReferenceView(IdBitmap accountIds, InstrumentView instruments) {
     /** Sets the hints of {@code fills}, with overlapping cache misses. */
     void resolveIds(FillList fills, boolean[] mayBeOld) {
         int count = fills.getCount();
         if (count > 1) {
             long sum = 0;
             for (int index = 0; index < count; index++) {
-                sum += accountIds.prefetchKey(fills.getAccountId(index))
+                sum += (accountIds.containsId(fills.getAccountId(index)) ? 1 : 0)
                         + instruments.getIds().prefetchKey(fills.getInstrumentId(index));
             }
             Prefetch.keepLoads(sum);
@@ -31,8 +32,6 @@ public record ReferenceView(KeyIndexer accountIds, InstrumentView instruments) {
 
     /** Does {@link #findInstrumentIndex(FillList, int)} for any row. */
     public int findInstrumentIndex(int accountId, int instrumentId) {
-        return accountIds.findIndex(accountId) == KeyIndexer.NO_INDEX
-                ? KeyIndexer.NO_INDEX
-                : instruments.getIds().findIndex(instrumentId);
+        return accountIds.containsId(accountId) ? instruments.getIds().findIndex(instrumentId) : KeyIndexer.NO_INDEX;
     }
 }

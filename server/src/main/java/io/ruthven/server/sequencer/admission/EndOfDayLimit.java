@@ -33,7 +33,7 @@ final class EndOfDayLimit {
         int instrumentCount = reference.getInstruments().size();
         return RESERVED_PART_COUNT
                 + CutSection.ROWS.countParts(state.getPositions().countRows())
-                + CutSection.ACCOUNTS.countParts(reference.getAccounts().size())
+                + CutSection.ACCOUNTS.countParts(reference.getAccountIds().getIdCount())
                 + CutSection.INSTRUMENTS.countParts(instrumentCount)
                 + CutSection.MARKS.countParts(instrumentCount);
     }

@@ -51,7 +51,7 @@ public final class GrowthThrottle {
         long pageCount = entry.payload().length / MIN_COMMAND_BYTES_PER_PAGE;
         if (EntryPayload.findLeadingAction(entry.payload()) instanceof CorporateAction) {
             pageCount += (long) MAX_ACTION_ROWS_PER_ACCOUNT
-                    * state.getReferenceData().getAccounts().size();
+                    * state.getReferenceData().getAccountIds().getIdCount();
         }
         boolean isCurrent =
                 raft.isServing() && (raft.isLeader() || raft.getCommitIndex() - entry.index() <= MAX_CURRENT_BACKLOG);

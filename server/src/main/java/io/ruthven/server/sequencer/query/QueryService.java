@@ -205,7 +205,9 @@ public final class QueryService {
     private static boolean readsRows(Query query) {
         return (query instanceof Query.Positions positions && positions.accountId() != 0)
                 || query instanceof Query.Rows
-                || query instanceof Query.OpenRead;
+                || query instanceof Query.OpenRead
+                || query == Query.Table.ACCOUNTS
+                || (query instanceof Query.Lookup lookup && lookup.filter().table() == Query.Table.ACCOUNTS);
     }
 
     private void readPositions(Query.Positions query, AnswerChannel channel) {

@@ -10,15 +10,15 @@ import java.util.List;
  */
 final class ReferenceTracker {
     private Collection<?> instruments = List.of();
-    private Collection<?> accounts = List.of();
+    private Object accountsVersion = List.of();
     private long firstPosition;
 
     /** Compares references, because the catalog returns the same immutable view until a table changes. */
     @SuppressWarnings("ReferenceEquality")
     long observeCatalog(ReferenceCatalog catalog, long appliedPosition) {
-        if (instruments != catalog.getInstruments() || accounts != catalog.getAccounts()) {
+        if (instruments != catalog.getInstruments() || accountsVersion != catalog.getAccountsVersion()) {
             instruments = catalog.getInstruments();
-            accounts = catalog.getAccounts();
+            accountsVersion = catalog.getAccountsVersion();
             firstPosition = appliedPosition;
         }
         return firstPosition;

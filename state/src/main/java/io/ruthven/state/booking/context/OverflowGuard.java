@@ -42,7 +42,6 @@ public final class OverflowGuard {
     private final ReferenceCatalog referenceCatalog;
     private final @Nullable RemoteRows remote;
     private final RowReader rowReader;
-    private final KeyIndexer accountIds;
     private final InstrumentTable instruments;
     private final KeyIndexer instrumentIds;
     private final ReferenceView reference;
@@ -58,10 +57,9 @@ public final class OverflowGuard {
         ShardCatalog shards = catalogs.findShards();
         this.remote = shards == null ? null : new RemoteRows(shards);
         this.rowReader = remote == null ? RowReader.ofLocalRows(positions) : remote;
-        this.accountIds = new KeyIndexer(hashSeed);
         this.instruments = new InstrumentTable(hashSeed);
         this.instrumentIds = instruments.getIds();
-        this.reference = new ReferenceView(accountIds, instruments);
+        this.reference = new ReferenceView(referenceCatalog.getAccountIds(), instruments);
     }
 
     public ReferenceView getReference() {
@@ -91,18 +89,15 @@ public final class OverflowGuard {
         if (remote != null) {
             remote.getResidentRows().putAccount(account);
         }
-        accountIds.addKey(account.id());
     }
 
     /**
-     * Fills the empty tables from the catalog and the rows, which the workers scan meanwhile. If {@code addsDigests},
+     * Fills the empty tables from the catalog and the rows, which the workers scan. If {@code addsDigests},
      * the digests must be 0.
      */
     public void restoreTables(ReferenceCatalog catalog, boolean addsDigests) {
         catalog.getInstruments().forEach(this::restoreInstrument);
-        Supplier<List<RestoredRows>> scan = positions.startScan(() -> new RestoredRows(instrumentIds, addsDigests));
-        accountIds.addKeys(catalog.copyAccountIds());
-        scan.get().forEach(this::includeRestoredRows);
+        positions.startScan(() -> new RestoredRows(instrumentIds, addsDigests)).get().forEach(this::includeRestoredRows);
         if (remote != null) {
             remote.getOpeningDates()
                     .getInstrumentBounds()
@@ -183,7 +178,7 @@ public final class OverflowGuard {
     }
 
     boolean hasAccount(int accountId) {
-        return accountIds.findIndex(accountId) != KeyIndexer.NO_INDEX;
+        return referenceCatalog.hasAccount(accountId);
     }
 
     public boolean hasRows(int instrumentId) {
