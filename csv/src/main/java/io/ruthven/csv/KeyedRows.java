@@ -24,7 +24,8 @@ public final class KeyedRows<K, V> {
 
     /** Describes a row that contradicts the one at {@code firstLocation}. */
     public static String describeRepeat(String firstLocation) {
-        return firstLocation + " has the same key and different contents; if only some rows are input, pass --select-rows HEADER=VALUE";
+        return firstLocation
+                + " has the same key and different contents; if only some rows are input, pass --select-rows HEADER=VALUE";
     }
 
     /** Returns the values by key, in file order. */

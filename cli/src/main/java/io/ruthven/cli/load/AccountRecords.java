@@ -56,18 +56,22 @@ record AccountRecords(IdBitmap currentIds, boolean canUpdateFields) implements S
             long lineNumber = value.readVarLong();
             UpdateAccount update = (UpdateAccount) CommandType.UPDATE_ACCOUNT.decodeBody(value);
             Account account = update.account();
-            if (!usesBatches || (currentIds.containsId(account.id()) && !update.statedFields().equals(ALL_FIELDS))) {
+            if (!usesBatches
+                    || (currentIds.containsId(account.id())
+                            && !update.statedFields().equals(ALL_FIELDS))) {
                 lines.addCommand(lineNumber, canUpdateFields ? update : new PutAccount(account));
                 continue;
             }
             while (!builder.tryAddAccount(account)) {
-                batches.add(new AccountBatch(builder.takeCommand(), lineNumbers.build().toArray()));
+                batches.add(new AccountBatch(
+                        builder.takeCommand(), lineNumbers.build().toArray()));
                 lineNumbers = LongStream.builder();
             }
             lineNumbers.add(lineNumber);
         }
         if (builder.getAccountCount() > 0) {
-            batches.add(new AccountBatch(builder.takeCommand(), lineNumbers.build().toArray()));
+            batches.add(
+                    new AccountBatch(builder.takeCommand(), lineNumbers.build().toArray()));
         }
         return batches;
     }

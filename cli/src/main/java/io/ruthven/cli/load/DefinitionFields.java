@@ -12,27 +12,31 @@ import org.jspecify.annotations.Nullable;
 final class DefinitionFields {
     private DefinitionFields() {}
 
-        /** Returns the property of {@code current} if {@code field} is absent or empty, unless {@code --value} states it. */
-        static <T, V> V mergeField(
-                CsvField field, @Nullable T current, Collection<T> definitions, Function<T, V> property, Function<CsvField, V> parser) {
-            V value = current == null || isStated(field) ? parser.apply(field) : property.apply(current);
-            if (current != null
-                    && field.isMissingValueMarker()
-                    && definitions.stream().map(property).noneMatch(value::equals)) {
-                field.refuseMissingValueMarker();
-            }
-            return value;
+    /** Returns the property of {@code current} if {@code field} is absent or empty, unless {@code --value} states it. */
+    static <T, V> V mergeField(
+            CsvField field,
+            @Nullable T current,
+            Collection<T> definitions,
+            Function<T, V> property,
+            Function<CsvField, V> parser) {
+        V value = current == null || isStated(field) ? parser.apply(field) : property.apply(current);
+        if (current != null
+                && field.isMissingValueMarker()
+                && definitions.stream().map(property).noneMatch(value::equals)) {
+            field.refuseMissingValueMarker();
         }
-
-        /** Returns the keys of the {@code fields} that the current row states. */
-        static <K> Set<K> selectStated(Map<K, CsvField> fields) {
-            return fields.entrySet().stream()
-                    .filter(entry -> isStated(entry.getValue()))
-                    .map(Map.Entry::getKey)
-                    .collect(Collectors.toSet());
-        }
-
-        private static boolean isStated(CsvField field) {
-            return !field.isEmpty() || (field.isPresent() && field.getIndex() < 0);
-        }
+        return value;
     }
+
+    /** Returns the keys of the {@code fields} that the current row states. */
+    static <K> Set<K> selectStated(Map<K, CsvField> fields) {
+        return fields.entrySet().stream()
+                .filter(entry -> isStated(entry.getValue()))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+    }
+
+    private static boolean isStated(CsvField field) {
+        return !field.isEmpty() || (field.isPresent() && field.getIndex() < 0);
+    }
+}

@@ -1,7 +1,6 @@
 package io.ruthven.cli.load;
 
 import io.ruthven.csv.CsvField;
-import io.ruthven.protocol.command.Account;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Map;

@@ -91,11 +91,14 @@ final class LoadAccountsCommand extends SortedLoadCommand {
             Account current = findCurrentAccount(accountId);
             Account account = new Account(
                     accountId,
-                    DefinitionFields.mergeField(name, current, currentAccounts.values(), Account::name, CsvField::getNameText),
-                    DefinitionFields.mergeField(desk, current, currentAccounts.values(), Account::desk, desks::parseDesk));
+                    DefinitionFields.mergeField(
+                            name, current, currentAccounts.values(), Account::name, CsvField::getNameText),
+                    DefinitionFields.mergeField(
+                            desk, current, currentAccounts.values(), Account::desk, desks::parseDesk));
             checkRepeat(input, id);
             boolean statesAll = !name.isEmpty() && !desk.isEmpty();
-            return new UpdateAccount(account, statesAll ? AccountRecords.ALL_FIELDS : DefinitionFields.selectStated(fields));
+            return new UpdateAccount(
+                    account, statesAll ? AccountRecords.ALL_FIELDS : DefinitionFields.selectStated(fields));
         };
     }
 

@@ -103,7 +103,11 @@ final class LoadPositionsCommand extends SortedLoadCommand {
         boolean usesBatches = usesBatches(rows);
         CompletableFuture<Boolean> mayFollowBatches = checkEarlierBookings(client);
         return reportRows(clients, rows::formatLocation, report -> {
-            submitBatches(clients, rows, report, run -> OpeningBatcher.createBatches(run, records, usesBatches, rows.getLines()));
+            submitBatches(
+                    clients,
+                    rows,
+                    report,
+                    run -> OpeningBatcher.createBatches(run, records, usesBatches, rows.getLines()));
             BatchedRowFinder finder = new BatchedRowFinder(client, records, report, mayFollowBatches);
             rows.getLines()
                     .submitLines(

@@ -9,7 +9,6 @@ import io.ruthven.protocol.slice.Slices;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -124,9 +123,7 @@ final class SortedInput implements SegmentReader, Closeable {
     /** Returns the first row that has the key of an earlier one, and may not. */
     Optional<Repeat> findFirstRepeat() {
         List<Repeat> repeats = new ArrayList<>();
-        readRuns(
-                run -> Optional.ofNullable(findFirstRepeat(run)),
-                found -> found.ifPresent(repeats::add));
+        readRuns(run -> Optional.ofNullable(findFirstRepeat(run)), found -> found.ifPresent(repeats::add));
         return repeats.stream().min(Comparator.comparingLong(Repeat::lineNumber));
     }
 

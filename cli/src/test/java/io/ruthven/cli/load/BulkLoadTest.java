@@ -128,7 +128,10 @@ class BulkLoadTest {
                 .contains("line 4", "line 2 has the same key and different contents");
         try (RuthvenClient client = RuthvenClient.connect(cluster.getCluster().getConfigFile())) {
             assertThat(client.listAccounts().join().value())
-                    .endsWith(new Account(9001, "renamed", "Rates"), new Account(9002, "b", "Credit"), new Account(9003, "c", ""));
+                    .endsWith(
+                            new Account(9001, "renamed", "Rates"),
+                            new Account(9002, "b", "Credit"),
+                            new Account(9003, "c", ""));
         }
     }
 

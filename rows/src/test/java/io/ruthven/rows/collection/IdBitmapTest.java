@@ -37,7 +37,10 @@ class IdBitmapTest {
             IdBitmap decoded = new IdBitmap();
             decoded.decode(new ByteReader(encodeBitmap(version.bitmap)));
             for (IdBitmap bitmap : List.of(version.bitmap, decoded)) {
-                assertThat(IntStream.of(candidates).filter(bitmap::containsId).boxed().toList())
+                assertThat(IntStream.of(candidates)
+                                .filter(bitmap::containsId)
+                                .boxed()
+                                .toList())
                         .isEqualTo(version.expected.stream().sorted().toList());
                 assertThat(bitmap.getIdCount()).isEqualTo(version.expected.size());
                 assertThat(bitmap.containsId(-1)).isFalse();

@@ -23,7 +23,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,7 +96,10 @@ public final class OverflowGuard {
      */
     public void restoreTables(ReferenceCatalog catalog, boolean addsDigests) {
         catalog.getInstruments().forEach(this::restoreInstrument);
-        positions.startScan(() -> new RestoredRows(instrumentIds, addsDigests)).get().forEach(this::includeRestoredRows);
+        positions
+                .startScan(() -> new RestoredRows(instrumentIds, addsDigests))
+                .get()
+                .forEach(this::includeRestoredRows);
         if (remote != null) {
             remote.getOpeningDates()
                     .getInstrumentBounds()
