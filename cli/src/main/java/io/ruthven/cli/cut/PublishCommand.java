@@ -124,18 +124,19 @@ final class PublishCommand extends ClientCommand {
                 "--to must be a directory, s3://BUCKET/PREFIX or " + POSTGRES_SCHEME + "HOST:PORT/DATABASE?user=NAME");
     }
 
-    /** The destination is opened first, so that one that is unreachable creates no cut. */
     private void publishCut(RuthvenClient client) throws IOException {
         String id = requestId == null ? "publish-" + UUID.randomUUID() : requestId;
+        CutPublisher publisher = new CutPublisher(client);
+        CutPublisher.PendingCut pending =
+                onlyFinishes ? null : publisher.requestCut(new CutPublisher.Request(position, id, marksVersion, slices));
         try (Destination destination = openDestination()) {
             long cutPosition;
-            if (onlyFinishes) {
+            if (pending == null) {
                 cutPosition = position != null
                         ? position
                         : client.getCutClient().placeCut(id, marksVersion).join();
             } else {
-                CutDescription cut = new CutPublisher(client)
-                        .writeSlices(new CutPublisher.Request(position, id, marksVersion, slices), destination);
+                CutDescription cut = publisher.writeSlices(pending, destination);
                 if (slices != null) {
                     printResult(CutCommand.describeCut(cut, slices));
                     return;

@@ -144,9 +144,9 @@ class PublishTest {
         try (RuthvenClient client =
                         RuthvenClient.connect(sharded.cluster.getCluster().getConfigFile());
                 Destination destination = ParquetDestination.open(new DirectoryStore(directory.resolve(name)), false)) {
-            destination.commitCut(new CutPublisher(client, 250)
-                    .writeSlices(new CutPublisher.Request(null, name, "", null), destination)
-                    .position());
+            CutPublisher publisher = new CutPublisher(client, 250);
+            CutPublisher.PendingCut pending = publisher.requestCut(new CutPublisher.Request(null, name, "", null));
+            destination.commitCut(publisher.writeSlices(pending, destination).position());
         }
         assertThat(readLatestRows(Kind.DIRECTORY)).isEqualTo(sharded.computeRows());
     }

@@ -1,5 +1,6 @@
 package io.ruthven.tables.publish;
 
+import java.util.concurrent.CompletableFuture;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.cut.CutClient;
 import io.ruthven.export.CutDescription;
@@ -19,6 +20,9 @@ public final class CutPublisher {
     /** A row takes about 30 bytes with its share of the accounts, so a batch fills a quarter of the heap. */
     private static final int HEAP_BYTES_PER_ROW = 120;
 
+    /** The buffers of an encoder take up to 12 MiB, and those of all another quarter of the heap. */
+    private static final int HEAP_BYTES_PER_ENCODER = 48 << 20;
+
     private final RuthvenClient client;
     private final long maxBatchRowCount;
 
@@ -28,6 +32,8 @@ public final class CutPublisher {
             String requestId,
             String marksVersion,
             @Nullable SliceRange slices) {}
+
+    public record PendingCut(Request request, CompletableFuture<Cut> firstSlice) {}
 
     public CutPublisher(RuthvenClient client) {
         this(client, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_ROW);
@@ -39,9 +45,15 @@ public final class CutPublisher {
         this.maxBatchRowCount = maxBatchRowCount;
     }
 
+    /** Requests the cut and returns at once, so that the caller can open the destination meanwhile. */
+    public PendingCut requestCut(Request request) {
+        return new PendingCut(request, downloadFirstSlice(request));
+    }
+
     /** Writes the requested slices, or all. {@link Destination#commitCut} makes them visible. */
-    public CutDescription writeSlices(Request request, Destination destination) throws IOException {
-        try (Cut first = downloadFirstSlice(request)) {
+    public CutDescription writeSlices(PendingCut pending, Destination destination) throws IOException {
+        Request request = pending.request();
+        try (Cut first = pending.firstSlice().join()) {
             CutDescription cut = CutDescription.of(first);
             SliceRange slices = request.slices() == null ? SliceRange.ofAll(cut.sliceCount()) : request.slices();
             if (slices.last() >= cut.sliceCount()) {
@@ -62,17 +74,16 @@ public final class CutPublisher {
     }
 
     /** Any slice comes with the row counts of all, which the batches need. */
-    private Cut downloadFirstSlice(Request request) {
+    private CompletableFuture<Cut> downloadFirstSlice(Request request) {
         CutClient cuts = client.getCutClient();
         int slice = request.slices() == null ? 0 : request.slices().first();
         SliceRange range = new SliceRange(slice, slice);
         if (request.position() != null) {
-            return cuts.getCut(request.position(), range).join();
+            return cuts.getCut(request.position(), range);
         }
         return client.getConfig().getShards().isEmpty()
-                ? cuts.createCut(request.requestId(), request.marksVersion()).join()
-                : cuts.createCut(request.requestId(), request.marksVersion(), range)
-                        .join();
+                ? cuts.createCut(request.requestId(), request.marksVersion())
+                : cuts.createCut(request.requestId(), request.marksVersion(), range);
     }
 
     private void writeBatches(CutRoot root, SliceRange slices, SliceWriter writer, int parallelism) throws IOException {
@@ -103,8 +114,10 @@ public final class CutPublisher {
         return remaining;
     }
 
-    private static void writeBatch(Cut batch, SliceWriter writer, int threadCount) throws IOException {
-        int encoderCount = Math.max(2, OrderedPipeline.getDefaultEncoderCount() / threadCount);
+    private static void writeBatch(Cut batch, SliceWriter writer, int parallelism) throws IOException {
+        int maxEncoderCount = (int) Math.max(2, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_ENCODER);
+        int threadCount = Math.min(parallelism, maxEncoderCount / 2);
+        int encoderCount = Math.max(2, Math.min(maxEncoderCount, OrderedPipeline.getDefaultEncoderCount()) / threadCount);
         ParallelTasks.processAll(
                 IntStream.rangeClosed(
                                 batch.getSlices().first(), batch.getSlices().last())
