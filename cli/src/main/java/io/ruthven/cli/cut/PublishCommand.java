@@ -127,8 +127,9 @@ final class PublishCommand extends ClientCommand {
     private void publishCut(RuthvenClient client) throws IOException {
         String id = requestId == null ? "publish-" + UUID.randomUUID() : requestId;
         CutPublisher publisher = new CutPublisher(client);
-        CutPublisher.PendingCut pending =
-                onlyFinishes ? null : publisher.requestCut(new CutPublisher.Request(position, id, marksVersion, slices));
+        CutPublisher.PendingCut pending = onlyFinishes
+                ? null
+                : publisher.requestCut(new CutPublisher.Request(position, id, marksVersion, slices));
         try (Destination destination = openDestination()) {
             long cutPosition;
             if (pending == null) {

@@ -1,6 +1,5 @@
 package io.ruthven.tables.publish;
 
-import java.util.concurrent.CompletableFuture;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.cut.CutClient;
 import io.ruthven.export.CutDescription;
@@ -12,6 +11,7 @@ import io.ruthven.tables.publish.Destination.SliceWriter;
 import io.ruthven.tables.store.ParallelTasks;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -117,7 +117,8 @@ public final class CutPublisher {
     private static void writeBatch(Cut batch, SliceWriter writer, int parallelism) throws IOException {
         int maxEncoderCount = (int) Math.max(2, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_ENCODER);
         int threadCount = Math.min(parallelism, maxEncoderCount / 2);
-        int encoderCount = Math.max(2, Math.min(maxEncoderCount, OrderedPipeline.getDefaultEncoderCount()) / threadCount);
+        int encoderCount =
+                Math.max(2, Math.min(maxEncoderCount, OrderedPipeline.getDefaultEncoderCount()) / threadCount);
         ParallelTasks.processAll(
                 IntStream.rangeClosed(
                                 batch.getSlices().first(), batch.getSlices().last())
