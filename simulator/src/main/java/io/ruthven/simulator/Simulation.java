@@ -34,12 +34,17 @@ public final class Simulation {
 
     static SimulatedCluster drawCluster(Scheduler scheduler, ShardTopology topology) {
         SplittableRandom random = scheduler.getRandom();
-        return new SimulatedCluster(
+        SimulatedCluster cluster = new SimulatedCluster(
                 scheduler,
                 scheduler.drawElement(VOTER_COUNTS),
                 drawRaftSettings(random),
                 40 << random.nextInt(4),
                 topology);
+        if (cluster.isSharded() && random.nextBoolean()) {
+            // Lasts for about 2 to 200 fills of a slice, so ordinary fills read, and allowances are renewed.
+            cluster.restartWithOverflowAllowance(1L << random.nextInt(12, 20));
+        }
+        return cluster;
     }
 
     /** Throws {@link AssertionError} at the first violation. */

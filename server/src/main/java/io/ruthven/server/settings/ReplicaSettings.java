@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ruthven.consensus.RaftSettings;
 import io.ruthven.history.HistorySettings;
+import io.ruthven.protocol.command.StartSharding;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.rows.position.PositionSettings;
 import io.ruthven.runtime.Platform;
@@ -54,7 +55,7 @@ public record ReplicaSettings(
                         values.takeMebibytes("disk_reserve_mb", 1024, 0),
                         32 << 10,
                         Math.max(25 << 20, Runtime.getRuntime().maxMemory() / 32),
-                        coreCount < 4),
+                        coreCount < 4, StartSharding.MAX_ALLOWANCE),
                 parseThreads(values, coreCount, hasCpuQuota),
                 LogSettings.DEFAULT,
                 parseStore(values),
@@ -89,7 +90,7 @@ public record ReplicaSettings(
         return new ReplicaSettings(
                 raft,
                 new SequencerSettings(
-                        MICROSECONDS.toNanos(500), checkpointCommandCount, 4 << 20, 256 << 10, 512, 256 << 20, true),
+                        MICROSECONDS.toNanos(500), checkpointCommandCount, 4 << 20, 256 << 10, 512, 256 << 20, true, StartSharding.MAX_ALLOWANCE),
                 new ThreadSettings(1, 1, 0, 0, false),
                 LogSettings.TINY,
                 store,
@@ -104,21 +105,25 @@ public record ReplicaSettings(
     }
 
     public ReplicaSettings withMaxConnections(int count) {
-        return withLimits(cuts, count, maxStateMachineVersion);
+        return withLimits(sequencer, cuts, count, maxStateMachineVersion);
     }
 
     public ReplicaSettings withMaxStateMachineVersion(int version) {
-        return withLimits(cuts, maxConnections, version);
+        return withLimits(sequencer, cuts, maxConnections, version);
+    }
+
+    public ReplicaSettings withOverflowAllowance(long allowance) {
+        return withLimits(sequencer.withOverflowAllowance(allowance), cuts, maxConnections, maxStateMachineVersion);
     }
 
     public ReplicaSettings withCuts(CutSettings cutSettings) {
-        return withLimits(cutSettings, maxConnections, maxStateMachineVersion);
+        return withLimits(sequencer, cutSettings, maxConnections, maxStateMachineVersion);
     }
 
-    private ReplicaSettings withLimits(CutSettings cutSettings, int connectionCount, int version) {
+    private ReplicaSettings withLimits(SequencerSettings sequencerSettings, CutSettings cutSettings, int connectionCount, int version) {
         return new ReplicaSettings(
                 raft,
-                sequencer,
+                sequencerSettings,
                 threads,
                 log,
                 store,

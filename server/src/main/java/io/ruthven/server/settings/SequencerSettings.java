@@ -11,6 +11,7 @@ package io.ruthven.server.settings;
  * @param prepareBatchBytes the committed entries that one worker parses and resolves at a time
  * @param maxPreparedBytes the heap for the parsed, unanswered commands of one session loop
  * @param hasFewCores whether CPU contention extends the election timeout; with more cores, peak load alone causes it
+ * @param overflowAllowance the {@link StartSharding#allowance} of a new sharded cluster; only simulations lower it
  */
 public record SequencerSettings(
         long pipelineIntervalNs,
@@ -19,4 +20,17 @@ public record SequencerSettings(
         long diskReserveBytes,
         int prepareBatchBytes,
         long maxPreparedBytes,
-        boolean hasFewCores) {}
+        boolean hasFewCores,
+        long overflowAllowance) {
+    SequencerSettings withOverflowAllowance(long allowance) {
+        return new SequencerSettings(
+                pipelineIntervalNs,
+                checkpointCommandCount,
+                checkpointLogBytes,
+                diskReserveBytes,
+                prepareBatchBytes,
+                maxPreparedBytes,
+                hasFewCores,
+                allowance);
+    }
+}

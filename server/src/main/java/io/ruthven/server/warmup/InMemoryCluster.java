@@ -6,6 +6,7 @@ import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.consensus.RaftSettings;
 import io.ruthven.consensus.ResumeRecord;
 import io.ruthven.history.HistorySettings;
+import io.ruthven.protocol.command.StartSharding;
 import io.ruthven.rows.position.PositionSettings;
 import io.ruthven.runtime.Platform;
 import io.ruthven.runtime.nio.NioPlatform;
@@ -156,7 +157,7 @@ final class InMemoryCluster implements AutoCloseable {
         return new ReplicaSettings(
                 RaftSettings.DEFAULT,
                 new SequencerSettings(
-                        settings.sequencer().pipelineIntervalNs(), 1_000_000, 64 << 20, 0, 8 << 10, 25 << 20, false),
+                        settings.sequencer().pipelineIntervalNs(), 1_000_000, 64 << 20, 0, 8 << 10, 25 << 20, false, StartSharding.MAX_ALLOWANCE),
                 new ThreadSettings(Math.min(1, settings.threads().sessionLoopCount()), 1, 0, 0, false),
                 new LogSettings(512 << 10, 1, 2, 2, 256 << 10, 256),
                 StoreSettings.DEFAULT,

@@ -7,9 +7,13 @@ import io.ruthven.consensus.RaftRole;
 import io.ruthven.consensus.RaftStatus;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.RowValues;
+import io.ruthven.protocol.command.WatchRows;
+import io.ruthven.protocol.command.WatchTarget;
 import io.ruthven.server.sequencer.apply.EntryPayload;
 import io.ruthven.simulator.model.ReferenceModel;
 import io.ruthven.simulator.trace.Counter;
+import io.ruthven.simulator.trace.ShardCounter;
 import io.ruthven.simulator.trace.Trace;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -109,10 +113,16 @@ final class LogChecker {
             Command command = Command.decode(commands);
             if (skippedPositions.contains(model.getPosition() + 1)) {
                 model.skipCommand();
+                trace.countEvent(ShardCounter.COMMAND_SKIPPED);
                 trace.printEvent(() -> "position " + model.getPosition() + ": skipped " + command);
                 continue;
             }
             model.applyCommand(command);
+            if (command instanceof RowValues) {
+                trace.countEvent(ShardCounter.WATCH_LOADED);
+            } else if (command instanceof WatchRows watch && watch.targets().get(0).kind() == WatchTarget.Kind.LARGE_ROWS) {
+                trace.countEvent(ShardCounter.ALLOWANCE_RENEWAL_STARTED);
+            }
             trace.countEvent(Counter.COMMAND_COMMITTED);
             trace.printEvent(() -> "position " + model.getPosition() + ": " + command);
         }

@@ -11,6 +11,7 @@ import io.ruthven.consensus.RaftSettings;
 import io.ruthven.history.HistorySettings;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.StartSharding;
 import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.handshake.Token;
 import io.ruthven.server.security.Principal;
@@ -69,6 +70,7 @@ public final class SimulatedCluster {
             new Principal(CLIENT_PRINCIPAL, Role.ADMINISTRATOR), new Token(CLIENT_PRINCIPAL));
     private @Nullable SimulatedArchive archive;
     private HistorySettings historySettings = HistorySettings.TINY;
+    private long overflowAllowance = StartSharding.MAX_ALLOWANCE;
     private int clientCount;
     private boolean bootstrapped;
 
@@ -125,6 +127,12 @@ public final class SimulatedCluster {
 
     public void restartWithHistorySettings(HistorySettings settings) {
         historySettings = settings;
+        replicas.forEach(SimulatedReplica::restart);
+    }
+
+    /** Takes effect only before {@link #bootstrap}. */
+    public void restartWithOverflowAllowance(long allowance) {
+        overflowAllowance = allowance;
         replicas.forEach(SimulatedReplica::restart);
     }
 
@@ -299,6 +307,6 @@ public final class SimulatedCluster {
                 checkpointCommandCount,
                 archive == null ? StoreSettings.TINY : StoreSettings.TINY.withArchive(archive),
                 historySettings,
-                isSharded() && getRandom().nextInt(4) > 0 ? FeedLimits.TINY : FeedLimits.DEFAULT);
+                isSharded() && getRandom().nextInt(4) > 0 ? FeedLimits.TINY : FeedLimits.DEFAULT).withOverflowAllowance(overflowAllowance);
     }
 }

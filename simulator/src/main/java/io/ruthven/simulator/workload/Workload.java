@@ -16,6 +16,7 @@ import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.ReleaseCut;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SetRetention;
+import io.ruthven.protocol.command.UpdateAccount;
 import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.simulator.cluster.SimulatedClient;
@@ -31,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -237,9 +239,12 @@ public final class Workload {
     private void startTableOperation(SimulatedClient client) {
         String desk = "desk-" + random.nextInt(3);
         switch (random.nextInt(3)) {
-            case 0 ->
+            case 0 -> {
+                Account account = new Account(drawAccountId(), generator.createName("renamed"), desk);
+                boolean statesOnlyName = cluster.isSharded() && random.nextBoolean();
                 client.submitCommand(
-                        new PutAccount(new Account(drawAccountId(), generator.createName("renamed"), desk)));
+                        statesOnlyName ? new UpdateAccount(account, Set.of(UpdateAccount.Field.NAME)) : new PutAccount(account));
+            }
             case 1 -> client.listAccounts();
             default -> client.scanRows(new Query.Rows(desk, drawInstrumentFilter()));
         }

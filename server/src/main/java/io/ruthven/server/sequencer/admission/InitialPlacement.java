@@ -21,11 +21,11 @@ final class InitialPlacement {
     private InitialPlacement() {}
 
     /** Returns the commands that follow the first genesis, which are none without shard servers. */
-    static List<Command> createCommands(ShardTopology topology) {
+    static List<Command> createCommands(ShardTopology topology, long allowance) {
         if (topology.shards().isEmpty()) {
             return List.of();
         }
-        List<Command> commands = new ArrayList<>(List.of(new StartSharding(topology.sliceCount())));
+        List<Command> commands = new ArrayList<>(List.of(new StartSharding(topology.sliceCount(), allowance)));
         placeCopies(topology).forEach((shardId, slices) -> {
             if (!slices.isEmpty()) {
                 commands.add(new AssignCopy(shardId, slices));

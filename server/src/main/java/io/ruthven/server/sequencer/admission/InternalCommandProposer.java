@@ -34,6 +34,7 @@ public final class InternalCommandProposer {
     private final CheckpointSchedule schedule;
     private final SliceCheckpointSchedule sliceSchedule;
     private final ShardTopology topology;
+    private final long overflowAllowance;
     private final Clock clock;
     private final RandomGenerator random;
 
@@ -51,6 +52,7 @@ public final class InternalCommandProposer {
             ShardTopology topology,
             Platform platform) {
         this.topology = topology;
+        overflowAllowance = settings.overflowAllowance();
         this.raft = raft;
         this.log = log;
         this.applier = applier;
@@ -129,7 +131,7 @@ public final class InternalCommandProposer {
         } else if (state.getClusterId() != null || topology.shards().isEmpty()) {
             proposeCommands(genesis);
         } else if (Feature.SHARD_SERVERS.isActiveIn(version)) {
-            proposeCommands(Stream.concat(Stream.of(genesis), InitialPlacement.createCommands(topology).stream())
+            proposeCommands(Stream.concat(Stream.of(genesis), InitialPlacement.createCommands(topology, overflowAllowance).stream())
                     .toArray(Command[]::new));
         }
     }
