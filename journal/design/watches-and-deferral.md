@@ -63,7 +63,7 @@ logs a **dependency** `(client, original's client)` before its commands, even if
 4. **Fence.** As today, it admits a new attempt only after the earlier ones have applied.
 5. **Hold.** It admits a command only when each required scope has a watch **of that command's own** whose `RowValues` it has proposed. Only that connection waits.
 6. **Required scopes accumulate** until the command has its result, its client has left, or the term ends. Then it releases the command's watches.
-7. It proposes a new watch for any required scope that has none, as after `CommitAction`. It releases and replaces one that is unanswered after 10 s.
+7. It proposes a new watch for any required scope that has none, as after `CommitAction`. It releases and replaces one that is unanswered after a timeout.
 8. It proposes `RowValues` after equal answers from **two different servers that name that watch's ID**. A copy answers with its values at the marker, if its digest matches there.
 9. It leaves a copy out only if, **when the frame is admitted**, the original has a result, or is admitted and its client is not marked. Otherwise it
    parses the frame again with its copies. So no `ResumeClient` lies between a skipped original and the dependency.
@@ -79,6 +79,10 @@ The client is unchanged, and sees only a delay. Without faults, a command is def
 | One table of resident rows | Two of the model's counterexamples, `RELEASE_EVICTS_SHARED_ROWS` and `VALUES_ARE_ADDED`, came from sharing it | Each watch has its own persistent map, which a checkpoint copies in constant time. Both variants can no longer be stated |
 | A command waits until its watch is loaded | The log already orders `RowValues` before it | It waits until `RowValues` is proposed, which saves one commit |
 | A slice checkpoint's report lists the large keys and renews the allowance | A report is one history record of 4,000 bytes, and a quantity with 18 decimals is large from 4.6 units on. Also, 512 fills of 2^52 would force a checkpoint of every slice | A watch of one slice's large rows renews it |
+
+The timeout was a fixed 10 s at first. A simulation showed the cost: a server that restarts never answers an earlier marker, so a client's backlog
+applied 7 s after all copies were back. It is now 0.5 s. That alone would starve a command whose copies lag by more, so a report on a replaced watch
+raises it to twice that watch's age, up to 30 s, and quick answers halve it.
 
 Smaller decisions:
 

@@ -93,6 +93,8 @@ class DeferralScenarioTest {
         assertThat(opening).isNotDone();
         assertThat(cluster.findLeader()).contains(scenario.leader);
         cluster.getShards().get(0).start();
+        cluster.runFor(Duration.ofSeconds(2));
+        assertThat(opening).isDone();
         assertThat(cluster.awaitResult(opening).status()).isEqualTo(Status.APPLIED);
         assertThat(awaitResults(waiting)).allMatch(result -> result.status() == Status.DUPLICATE);
     }
@@ -119,6 +121,17 @@ class DeferralScenarioTest {
             other = cluster.startClient(ClientSettings.DEFAULT);
             cluster.awaitResult(other.submitCommand(scenario.createFill()));
         }
+    }
+
+    @Test
+    void copiesThatPauseForSeveralTimeoutsAnswerTheLastWatch() {
+        cluster.getShards().forEach(server -> server.getProcess().setPaused(true));
+        CompletableFuture<Result> opening = scenario.client.submitCommand(createOpening(1));
+        cluster.runFor(Duration.ofSeconds(3));
+
+        cluster.getShards().forEach(server -> server.getProcess().setPaused(false));
+
+        assertThat(cluster.awaitResult(opening).status()).isEqualTo(Status.APPLIED);
     }
 
     @Test

@@ -55,7 +55,8 @@ public record ReplicaSettings(
                         values.takeMebibytes("disk_reserve_mb", 1024, 0),
                         32 << 10,
                         Math.max(25 << 20, Runtime.getRuntime().maxMemory() / 32),
-                        coreCount < 4, StartSharding.MAX_ALLOWANCE),
+                        coreCount < 4,
+                        StartSharding.MAX_ALLOWANCE),
                 parseThreads(values, coreCount, hasCpuQuota),
                 LogSettings.DEFAULT,
                 parseStore(values),
@@ -90,7 +91,14 @@ public record ReplicaSettings(
         return new ReplicaSettings(
                 raft,
                 new SequencerSettings(
-                        MICROSECONDS.toNanos(500), checkpointCommandCount, 4 << 20, 256 << 10, 512, 256 << 20, true, StartSharding.MAX_ALLOWANCE),
+                        MICROSECONDS.toNanos(500),
+                        checkpointCommandCount,
+                        4 << 20,
+                        256 << 10,
+                        512,
+                        256 << 20,
+                        true,
+                        StartSharding.MAX_ALLOWANCE),
                 new ThreadSettings(1, 1, 0, 0, false),
                 LogSettings.TINY,
                 store,
@@ -120,7 +128,8 @@ public record ReplicaSettings(
         return withLimits(sequencer, cutSettings, maxConnections, maxStateMachineVersion);
     }
 
-    private ReplicaSettings withLimits(SequencerSettings sequencerSettings, CutSettings cutSettings, int connectionCount, int version) {
+    private ReplicaSettings withLimits(
+            SequencerSettings sequencerSettings, CutSettings cutSettings, int connectionCount, int version) {
         return new ReplicaSettings(
                 raft,
                 sequencerSettings,

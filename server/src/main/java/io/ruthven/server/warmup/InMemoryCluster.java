@@ -157,7 +157,14 @@ final class InMemoryCluster implements AutoCloseable {
         return new ReplicaSettings(
                 RaftSettings.DEFAULT,
                 new SequencerSettings(
-                        settings.sequencer().pipelineIntervalNs(), 1_000_000, 64 << 20, 0, 8 << 10, 25 << 20, false, StartSharding.MAX_ALLOWANCE),
+                        settings.sequencer().pipelineIntervalNs(),
+                        1_000_000,
+                        64 << 20,
+                        0,
+                        8 << 10,
+                        25 << 20,
+                        false,
+                        StartSharding.MAX_ALLOWANCE),
                 new ThreadSettings(Math.min(1, settings.threads().sessionLoopCount()), 1, 0, 0, false),
                 new LogSettings(512 << 10, 1, 2, 2, 256 << 10, 256),
                 StoreSettings.DEFAULT,

@@ -31,13 +31,13 @@ public final class WatchCoordinator {
     /** A lease that has watches may exceed this, because two that each wait for the other's share would never finish. */
     private static final int MAX_RESIDENT_ROW_COUNT = 1_000_000;
 
-    private static final long WATCH_TIMEOUT_NS = 10_000_000_000L;
     private static final long CHECK_INTERVAL_NS = 100_000_000;
     private static final long OVERSIZED_RENEWAL_INTERVAL_NS = 60_000_000_000L;
     private static final int MAX_COMMANDS_PER_ENTRY = 64;
 
     private final ReplicatedLog raft;
     private final Applier applier;
+    private final WatchTimeout timeout = new WatchTimeout();
     /** The watches whose commands have not applied, in log order. */
     private final List<OwnWatch> proposedWatches = new ArrayList<>();
 
@@ -126,11 +126,14 @@ public final class WatchCoordinator {
         }
         OwnWatch watch = watchesById.get(report.watchId());
         ReportCollector collector = watch == null ? null : watch.collector;
-        if (watch != null && collector != null) {
+        if (watch == null) {
+            timeout.recordLateReport(report.watchId(), nowNs);
+        } else if (collector != null) {
             collector.addReport(report, applier.getState().getSliceMap());
             watch.progress = collector.getProgress();
             if (watch.progress != Progress.PENDING) {
                 watch.collector = null;
+                timeout.recordCompletion(nowNs - watch.proposedNs);
                 reserveRows(watch, Math.max(WatchRows.MAX_TARGET_COUNT, collector.getRowCount()));
                 collector.createCommands().forEach(values -> raft.propose(EntryPayload.encodeInternal(values)));
             }
@@ -198,10 +201,12 @@ public final class WatchCoordinator {
 
     /** A shard server reports once, and not at all if it starts after the marker. The lease then requests a new watch. */
     private void releaseUnansweredWatches() {
-        watchesById.values().stream()
-                .filter(watch -> watch.progress == Progress.PENDING && nowNs - watch.proposedNs >= WATCH_TIMEOUT_NS)
-                .toList()
-                .forEach(this::releaseWatch);
+        for (OwnWatch watch : List.copyOf(watchesById.values())) {
+            if (watch.progress == Progress.PENDING && nowNs - watch.proposedNs >= timeout.getTimeoutNs()) {
+                timeout.recordExpiry(watch.id, watch.proposedNs);
+                releaseWatch(watch);
+            }
+        }
     }
 
     private void renewAllowances() {

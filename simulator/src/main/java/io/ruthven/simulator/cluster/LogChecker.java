@@ -120,7 +120,8 @@ final class LogChecker {
             model.applyCommand(command);
             if (command instanceof RowValues) {
                 trace.countEvent(ShardCounter.WATCH_LOADED);
-            } else if (command instanceof WatchRows watch && watch.targets().get(0).kind() == WatchTarget.Kind.LARGE_ROWS) {
+            } else if (command instanceof WatchRows watch
+                    && watch.targets().get(0).kind() == WatchTarget.Kind.LARGE_ROWS) {
                 trace.countEvent(ShardCounter.ALLOWANCE_RENEWAL_STARTED);
             }
             trace.countEvent(Counter.COMMAND_COMMITTED);

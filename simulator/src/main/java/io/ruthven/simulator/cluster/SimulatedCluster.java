@@ -302,11 +302,12 @@ public final class SimulatedCluster {
 
     ReplicaSettings createSettings() {
         return ReplicaSettings.createSmall(
-                raftSettings,
-                getRandom().nextInt(MAX_SHARD_COUNT) + 1,
-                checkpointCommandCount,
-                archive == null ? StoreSettings.TINY : StoreSettings.TINY.withArchive(archive),
-                historySettings,
-                isSharded() && getRandom().nextInt(4) > 0 ? FeedLimits.TINY : FeedLimits.DEFAULT).withOverflowAllowance(overflowAllowance);
+                        raftSettings,
+                        getRandom().nextInt(MAX_SHARD_COUNT) + 1,
+                        checkpointCommandCount,
+                        archive == null ? StoreSettings.TINY : StoreSettings.TINY.withArchive(archive),
+                        historySettings,
+                        isSharded() && getRandom().nextInt(4) > 0 ? FeedLimits.TINY : FeedLimits.DEFAULT)
+                .withOverflowAllowance(overflowAllowance);
     }
 }

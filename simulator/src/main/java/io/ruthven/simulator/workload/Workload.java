@@ -243,7 +243,9 @@ public final class Workload {
                 Account account = new Account(drawAccountId(), generator.createName("renamed"), desk);
                 boolean statesOnlyName = cluster.isSharded() && random.nextBoolean();
                 client.submitCommand(
-                        statesOnlyName ? new UpdateAccount(account, Set.of(UpdateAccount.Field.NAME)) : new PutAccount(account));
+                        statesOnlyName
+                                ? new UpdateAccount(account, Set.of(UpdateAccount.Field.NAME))
+                                : new PutAccount(account));
             }
             case 1 -> client.listAccounts();
             default -> client.scanRows(new Query.Rows(desk, drawInstrumentFilter()));

@@ -131,7 +131,8 @@ public final class InternalCommandProposer {
         } else if (state.getClusterId() != null || topology.shards().isEmpty()) {
             proposeCommands(genesis);
         } else if (Feature.SHARD_SERVERS.isActiveIn(version)) {
-            proposeCommands(Stream.concat(Stream.of(genesis), InitialPlacement.createCommands(topology, overflowAllowance).stream())
+            proposeCommands(Stream.concat(
+                            Stream.of(genesis), InitialPlacement.createCommands(topology, overflowAllowance).stream())
                     .toArray(Command[]::new));
         }
     }

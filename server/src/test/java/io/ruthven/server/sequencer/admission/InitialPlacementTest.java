@@ -27,7 +27,8 @@ class InitialPlacementTest {
                         "rack-" + id % domainCount))
                 .toList();
 
-        List<Command> commands = InitialPlacement.createCommands(new ShardTopology(shards, sliceCount), StartSharding.MAX_ALLOWANCE);
+        List<Command> commands =
+                InitialPlacement.createCommands(new ShardTopology(shards, sliceCount), StartSharding.MAX_ALLOWANCE);
 
         assertThat(commands.get(0)).isEqualTo(new StartSharding(sliceCount));
         List<AssignCopy> assignments =
@@ -47,6 +48,7 @@ class InitialPlacementTest {
 
     @Test
     void unshardedClusterGetsNoCommands() {
-        assertThat(InitialPlacement.createCommands(ShardTopology.UNSHARDED, StartSharding.MAX_ALLOWANCE)).isEmpty();
+        assertThat(InitialPlacement.createCommands(ShardTopology.UNSHARDED, StartSharding.MAX_ALLOWANCE))
+                .isEmpty();
     }
 }
