@@ -46,6 +46,9 @@ public final class FaultCheck implements Callable<Integer> {
     static final Duration DEFAULT_MAX_FAILOVER_GAP = Duration.ofSeconds(10);
     static final Duration DEFAULT_MAX_GAP = Duration.ofMinutes(1);
 
+    /** By default a short run would write no slice file. */
+    private static final String SHARDED_CHECKPOINT_COMMANDS = "100000";
+
     private static final int GATEWAY_COUNT = 30;
     private static final int ACCOUNT_COUNT = 40_000;
     private static final int INSTRUMENT_COUNT = 12_000;
@@ -182,7 +185,7 @@ public final class FaultCheck implements Callable<Integer> {
                                 sliceCount,
                                 basePort,
                                 false,
-                                Map.of(),
+                                shardCount == 0 ? Map.of() : Map.of("checkpoint_commands", SHARDED_CHECKPOINT_COMMANDS),
                                 Map.of(),
                                 List.of()));
                 Workload workload = new Workload(cluster.startReplicas(), script)) {

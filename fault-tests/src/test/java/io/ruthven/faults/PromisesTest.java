@@ -74,6 +74,7 @@ class PromisesTest {
                 directory,
                 LocalClusterSettings.DEFAULT.withShardCount(3).withSliceCount(8),
                 Fault.LOSE_DOMAIN,
+                Fault.DAMAGED_SLICE_FILES,
                 Fault.KILL_ALL_SHARDS);
         Violations violations = HistoryChecker.checkHistory(history);
 

@@ -13,7 +13,7 @@ import io.ruthven.runtime.EventLoop;
 import io.ruthven.shard.file.SliceFileName;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.sealed.SealedFileNames;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -117,18 +117,16 @@ final class Registration {
     }
 
     private void requestStatus(RegisterShard command) {
-        Watermark newest = fileNames.stream()
-                .max(Comparator.naturalOrder())
-                .map(name -> new Watermark(name.position(), name.term()))
-                .orElse(Watermark.NONE);
-        var unused = client.getSliceStatus(command.shardId(), newest.position())
+        SliceFileName newest = fileNames.isEmpty() ? null : Collections.max(fileNames);
+        var unused = client.getSliceStatus(command.shardId(), newest == null ? 0 : newest.position())
                 .whenComplete((status, failure) -> loop.execute(() -> {
                     if (failure != null) {
                         retryRequest(failure, () -> requestStatus(command));
                         return;
                     }
-                    if (status.probedTerm() != newest.term()) {
-                        throw new RolledBackException(command.shardId(), newest);
+                    if (newest != null && newest.isForeign(status)) {
+                        throw new RolledBackException(
+                                command.shardId(), new Watermark(newest.position(), newest.term()));
                     }
                     onRegistered.accept(new Outcome(command, status, fileNames));
                 }));

@@ -47,8 +47,7 @@ public final class ShardProcess extends ServerProcess {
                         + ", but the configured replicas to cluster " + client.getClusterId());
             }
             return SliceRewind.moveForeignFiles(
-                    directory,
-                    position -> client.getSliceStatus(0, position).join().probedTerm());
+                    directory, position -> client.getSliceStatus(0, position).join());
         }
     }
 

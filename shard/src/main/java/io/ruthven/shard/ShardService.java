@@ -233,9 +233,7 @@ final class ShardService implements ShardContext, CopyManager.Listener {
     /** Returns false if no extension handles {@code request}. */
     boolean handleRequest(Request request, Responder responder) {
         if (request instanceof Request.GetServedCopies) {
-            ByteWriter writer = new ByteWriter();
-            describeCopies().encode(writer);
-            responder.respond(new Response.Data(writer.toByteArray()));
+            responder.respond(describeCopies());
             return true;
         }
         return extensions.stream().anyMatch(extension -> extension.handleRequest(request, responder));
@@ -252,11 +250,18 @@ final class ShardService implements ShardContext, CopyManager.Listener {
         }
     }
 
-    private ServedCopies describeCopies() {
+    /** A server without a feed fails, so that the leader counts it as silent. */
+    private Response describeCopies() {
+        FeedApplier feed = copies.findMainFeed();
+        if (feed != null && !feed.getFailureText().isEmpty()) {
+            return new Failure(ErrorCode.UNAVAILABLE, name + " has no source of the feed: " + feed.getFailureText());
+        }
         Set<Integer> slices = copies.listRankedSlices().stream()
                 .filter(slice -> !isReplaying() && findRefusal(slice) == null)
                 .collect(Collectors.toSet());
-        return new ServedCopies(slices, copies.countCopyBytes(), maxCopyBytes);
+        ByteWriter writer = new ByteWriter();
+        new ServedCopies(slices, copies.countCopyBytes(), maxCopyBytes).encode(writer);
+        return new Response.Data(writer.toByteArray());
     }
 
     private void onStatus() {

@@ -50,6 +50,14 @@ public enum Fault {
     PARTITION_DOMAIN,
     /** SIGKILL of one failure domain while the target is paused, then a restart without data directories. */
     LOSE_DOMAIN,
+    /** A shard server restarts from an old copy of its disk. */
+    OLD_SHARD_DISK,
+    /** The servers of one failure domain restart with a wrong byte in every slice file. */
+    DAMAGED_SLICE_FILES,
+    /** A second process starts from a copy of a shard server's disk. The first must exit, and then restarts. */
+    CLONED_SHARD_DISK,
+    /** A shard server is drained and killed. It then restarts, and gets copies again. */
+    DRAIN_SHARD,
     /** SIGKILL of all shard servers, then a restart. Cuts wait for it. */
     KILL_ALL_SHARDS;
 
@@ -76,6 +84,10 @@ public enum Fault {
                     PAUSE_DOMAIN,
                     PARTITION_DOMAIN,
                     LOSE_DOMAIN,
+                    OLD_SHARD_DISK,
+                    DAMAGED_SLICE_FILES,
+                    CLONED_SHARD_DISK,
+                    DRAIN_SHARD,
                     KILL_ALL_SHARDS -> true;
             case RESTART_IN_BARE_MAJORITY, KILL_ALL, KILL_OTHERS, STALE_MAJORITY, REPLAYING_VOTER -> false;
         };

@@ -25,7 +25,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Local replica processes that reach each other through proxies. Replica K runs K position shards. */
 public final class FaultyCluster implements AutoCloseable {
@@ -97,6 +96,18 @@ public final class FaultyCluster implements AutoCloseable {
                 domain.forEach(FaultyCluster::eraseDisk);
             }
             case KILL_ALL_SHARDS -> listReplicas(true).forEach(LocalReplica::kill);
+            case OLD_SHARD_DISK -> revertDisk(domain.get(0), duration);
+            case DAMAGED_SLICE_FILES -> {
+                for (LocalReplica server : domain) {
+                    ShardDiskFaults.damageFiles(server);
+                }
+            }
+            case CLONED_SHARD_DISK -> ShardDiskFaults.runClone(cluster, domain.get(0));
+            case DRAIN_SHARD -> {
+                ShardDiskFaults.setDrained(cluster, domain.get(0), true);
+                Thread.sleep(duration.toMillis());
+                domain.get(0).kill();
+            }
             case KILL -> target.kill();
             case TERMINATE -> target.stop();
             case PAUSE -> target.pause();
@@ -144,7 +155,8 @@ public final class FaultyCluster implements AutoCloseable {
                     PAUSE_DOMAIN,
                     PARTITION_DOMAIN -> List.of();
             case KILL_SHARD -> List.of(domain.get(0), target);
-            case LOSE_DOMAIN -> domain;
+            case LOSE_DOMAIN, DAMAGED_SLICE_FILES -> domain;
+            case OLD_SHARD_DISK, CLONED_SHARD_DISK, DRAIN_SHARD -> domain.subList(0, 1);
             case KILL_ALL_SHARDS -> listReplicas(true);
             case RESTART_IN_BARE_MAJORITY -> others.subList(0, replicaCount / 2);
             case KILL, TERMINATE, EMPTY_DISK, OLD_DISK, STALE_MAJORITY, REPLAYING_VOTER, LEARNER_DISKS ->
@@ -157,6 +169,9 @@ public final class FaultyCluster implements AutoCloseable {
         requireAllRunning();
         replicas.forEach(LocalReplica::resume);
         domain.forEach(LocalReplica::resume);
+        if (fault == Fault.DRAIN_SHARD) {
+            ShardDiskFaults.setDrained(cluster, domain.get(0), false);
+        }
         cluster.waitUntilActive();
     }
 
@@ -235,11 +250,7 @@ public final class FaultyCluster implements AutoCloseable {
         Path directory = replica.getDataDirectory();
         Path copy = directory.resolveSibling("old-disk");
         replica.kill();
-        try (Stream<Path> paths = Files.walk(directory)) {
-            for (Path path : paths.toList()) {
-                Files.copy(path, copy.resolve(directory.relativize(path)));
-            }
-        }
+        ShardDiskFaults.copyDirectory(directory, copy);
         replica.start();
         cluster.waitUntilActive();
         Thread.sleep(duration.toMillis());

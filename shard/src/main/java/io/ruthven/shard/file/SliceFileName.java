@@ -1,6 +1,7 @@
 package io.ruthven.shard.file;
 
 import io.ruthven.protocol.slice.SliceFile;
+import io.ruthven.protocol.wire.SliceStatus;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.sealed.SealedFileInfo;
@@ -43,6 +44,16 @@ public record SliceFileName(long position, long term, int slice) implements Comp
                 .filter(Objects::nonNull)
                 .sorted()
                 .toList();
+    }
+
+    /**
+     * Returns whether the log lacks this checkpoint, by a {@code status} that has probed its position. The log lists every
+     * checkpoint from the stable position on, which also shows a rollback that has reused the term.
+     */
+    public boolean isForeign(SliceStatus status) {
+        return status.probedTerm() != term
+                || (position >= status.stablePosition()
+                        && status.checkpoints().stream().noneMatch(checkpoint -> checkpoint.getPosition() == position));
     }
 
     SealedFileInfo describeFile(SliceFile file) {

@@ -3,6 +3,9 @@ package io.ruthven.simulator.workload;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.ClusterStatus;
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.protocol.command.DrainShard;
+import io.ruthven.protocol.slice.SliceMap;
+import io.ruthven.protocol.slice.Slices;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.simulator.cluster.SimulatedClient;
 import io.ruthven.simulator.cluster.SimulatedCluster;
@@ -60,6 +63,39 @@ public final class ShardOperator {
             }
             cluster.runFor(POLL_INTERVAL);
         }
+    }
+
+    /** Cancels every drain, and waits until each slice has three serving copies in three domains and no copy moves. */
+    public void awaitSettledPlacement() {
+        RuthvenClient administrator =
+                cluster.startClient(ClientSettings.DEFAULT).getUncheckedClient();
+        cluster.awaitResult(administrator.getSliceStatus(0, 0))
+                .drainedIds()
+                .forEach(shardId -> cluster.awaitResult(administrator.submit(new DrainShard(shardId, false))));
+        long deadlineNs = cluster.getScheduler().getNowNs() + SimulatedCluster.PROGRESS_TIMEOUT.toNanos();
+        SliceMap previous = SliceMap.UNSHARDED;
+        while (true) {
+            awaitServingShards();
+            SliceMap map = cluster.awaitResult(administrator.getSliceMap()).value();
+            if (map.equals(previous) && map.shardIdsBySlice().stream().allMatch(this::hasOneCopyPerDomain)) {
+                return;
+            }
+            if (cluster.getScheduler().getNowNs() > deadlineNs) {
+                throw new AssertionError("no progress: the placement does not settle: " + map);
+            }
+            previous = map;
+            cluster.runFor(POLL_INTERVAL.multipliedBy(2));
+        }
+    }
+
+    private boolean hasOneCopyPerDomain(List<Integer> shardIds) {
+        return shardIds.size() == Slices.COPY_COUNT
+                && cluster.getShards().stream()
+                                .filter(server -> shardIds.contains(server.getId()))
+                                .map(SimulatedShardServer::getFailureDomain)
+                                .distinct()
+                                .count()
+                        == Slices.COPY_COUNT;
     }
 
     private void checkDamagedServers(ClusterStatus status, List<SimulatedProcess> polledProcesses) {
