@@ -38,3 +38,15 @@ A first version compared the mark with the last price alone, and refused three e
 the mark near the previous price.
 
 **Removed without replacement:** dropping the last row when the marks were closer to the previous one. It guarded against a split on the cut's date, which is now converted.
+
+## Splits after the cut
+
+Removing the votes on marks left two inputs with a figure that could be wrong, and one was already a known issue.
+
+| Input | Why it could be wrong | Now |
+| --- | --- | --- |
+| Absolute changes at half the mark, with the cluster's list | The list has only the booked splits, and the vendor may have adjusted for another | Incomplete until the adjustment is stated |
+| Offline, a close of the cut's date 12.5% below the mark | The cut can precede that date's split | Incomplete unless the marks have that date. No threshold decides it |
+| Offline, absolute changes of a share in a file that ends before the cut | It may have been downloaded after a later split | Incomplete until the adjustment is stated |
+
+Dropping the row of the cut's date would have given other figures offline than with a cluster. Asking for the statement for every contract would refuse futures, which do not split.

@@ -25,6 +25,10 @@ public final class ScenarioSet {
     private final ColumnResolver resolver;
     private final CutDates cutDates;
     private final boolean areLaterSplitsKnown;
+
+    /** The last date that is known to have the cut's units. A cut can precede its date's splits, but that date's marks cannot. */
+    private final LocalDate unitsDate;
+
     private final @Nullable LocalDate adjustedThrough;
     private final ScenarioDates dates;
     private final Map<SeriesKey, Series> seriesCache;
@@ -42,6 +46,8 @@ public final class ScenarioSet {
         this.marketData = marketData;
         this.cutDates = cutDates;
         areLaterSplitsKnown = splits.hasLaterSplits();
+        boolean hasCurrentMarks = splits.marksDate() != null && !splits.marksDate().isBefore(cutDates.utcDate());
+        unitsDate = cutDates.findCurrentDate().minusDays(hasCurrentMarks ? 0 : 1);
         adjustedThrough = MarketDataFiles.LAST_ROW.equals(marketData.files.adjustedThrough())
                 ? marketData.prices.getLastFileDate()
                 : marketData.files.adjustedThrough();
@@ -76,7 +82,7 @@ public final class ScenarioSet {
         }
         Series series = seriesCache.computeIfAbsent(key, this::computeSeries);
 
-        if (!areLaterSplitsKnown && key.method() != Method.SUPPLIED) {
+        if (key.method() != Method.SUPPLIED) {
             requireNoUnknownSplit(key, instrument, mark.doubleValue());
         }
         BigDecimal factor = switch (key.method()) {
@@ -114,32 +120,36 @@ public final class ScenarioSet {
         }
     }
 
-    /** Without a cluster or a complete list, the prices may reflect a split that followed the cut. */
+    /** The prices may reflect a split that followed the cut. A cluster lists only those that are booked. */
     private void requireNoUnknownSplit(SeriesKey key, Instrument instrument, double mark) {
         Boolean isStatedAdjusted = key.model().splitAdjusted();
         boolean isAbsolute = key.method() == Method.ABSOLUTE;
-        boolean hasStatement = Objects.equals(isStatedAdjusted, false) || adjustedThrough != null;
-        LocalDate lastAdjustedDate = Objects.equals(isStatedAdjusted, false)
-                ? MarketDataFiles.UNADJUSTED
-                : isStatedAdjusted == null && adjustedThrough != null
-                        ? adjustedThrough
-                        : marketData.prices.getLastFileDate();
-        String remedy = "; pass --config, or --splits with a column cut_status and every split after the cut";
-        if (isAbsolute && lastAdjustedDate.isAfter(cutDates.findCurrentDate())) {
-            throw marketData.prices.createError("the price differences may be adjusted for a split after the cut"
-                    + remedy + (hasStatement ? "" : ", or state --adjusted-through"));
+        boolean isStatedUnadjusted = Objects.equals(isStatedAdjusted, false);
+        // A vendor adjusts the history of a share, but not that of a contract.
+        boolean mayBeAdjusted = isAbsolute && !isStatedUnadjusted && adjustedThrough == null
+                && instrument.multiplier().compareTo(BigDecimal.ONE) <= 0;
+        boolean hasOwnPrices = key.model().proxy().isEmpty() && mark > 0;
+        if (mayBeAdjusted && (!areLaterSplitsKnown || (hasOwnPrices && isFarFromMark(key, dates.getLastDate(), mark)))) {
+            throw marketData.prices.createError("the price differences may be adjusted for a split after the cut; pass --adjusted-through with none, last-row or a date");
         }
-        boolean mayEndOnExDate =
-                !dates.getLastDate().isBefore(cutDates.utcDate()) && !Objects.equals(isStatedAdjusted, true);
-        boolean mayBeAdjusted =
-                isAbsolute && !hasStatement && instrument.multiplier().compareTo(BigDecimal.ONE) == 0;
-        if ((mayEndOnExDate || mayBeAdjusted)
-                && key.model().proxy().isEmpty()
-                && mark > 0
+        if (areLaterSplitsKnown || isAdjustedThroughout(key)) {
+            return;
+        }
+        LocalDate lastAdjustedDate = isStatedAdjusted == null && adjustedThrough != null
+                ? adjustedThrough
+                : marketData.prices.getLastFileDate();
+        String remedy = " a split after the cut; pass --config, or --splits with a column cut_status and every split after the cut";
+        if (isAbsolute && !isStatedUnadjusted && lastAdjustedDate.isAfter(unitsDate)) {
+            throw marketData.prices.createError("the price differences may be adjusted for" + remedy);
+        }
+        if (dates.getLastDate().isAfter(unitsDate)) {
+            throw marketData.prices.createError("the price of " + dates.getLastDate() + " may be newer than the marks, and follow" + remedy);
+        }
+        if (!dates.getLastDate().isBefore(cutDates.utcDate())
+                && hasOwnPrices
                 && isFarFromMark(key, dates.getLastDate(), mark)
-                && (mayBeAdjusted || !isFarFromMark(key, dates.startDates().get(dates.getScenarioCount() - 1), mark))) {
-            throw marketData.prices.createError("the price of " + dates.getLastDate()
-                    + " is far from the mark, and may reflect a split after the cut" + remedy);
+                && !isFarFromMark(key, dates.startDates().get(dates.getScenarioCount() - 1), mark)) {
+            throw marketData.prices.createError("the price of " + dates.getLastDate() + " is far from the mark, and may reflect" + remedy);
         }
     }
 

@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +36,7 @@ class PriceHistoryTest {
     private final Instrument stock = book.addStock("A", "100");
     private SplitHistory splits = SplitHistory.EMPTY;
     private LocalDate adjustedThrough;
+    private LocalDate marksDate = LocalDate.of(2024, 1, 5);
 
     @TempDir
     Path directory;
@@ -70,6 +70,7 @@ class PriceHistoryTest {
     @ValueSource(booleans = {false, true})
     void overrideThatDiffersInSignificantLetterCaseIsRefused(boolean isModel) throws IOException {
         book.addRow(1, book.addStock("CLc1", "18"), "1", "0");
+        adjustedThrough = MarketDataFiles.UNADJUSTED;
         String prices = "date,A,CLc1\n2024-01-01,1,20\n2024-01-02,1,18\n2024-01-03,1,18\n";
         assertScenarios(prices, "symbol,price_change\nclc1,absolute\n", -2, 0);
         Path override = Files.writeString(
@@ -161,7 +162,7 @@ class PriceHistoryTest {
 
         assertIncomplete(prices, model, "a split after the cut");
         assertScenarios(prices, model + "no", -1, 0);
-        assertScenarios(prices.replace(",5", ",9"), model, -1, 0);
+        assertIncomplete(prices.replace(",5", ",9"), model, "--adjusted-through");
     }
 
     @Test
@@ -176,16 +177,41 @@ class PriceHistoryTest {
     }
 
     @Test
-    @Tag("known-issue")
-    void smallSplitThatNoInputListsKeepsTheCutsUnits() throws IOException {
+    void differencesOfAShareNeedAStatementWithoutAListOfLaterSplits() throws IOException {
         // Adjusted for a 10-for-9 split.
-        RiskReport report = computeReport(
-                "date,A\n2024-01-02,99\n2024-01-03,90\n2024-01-04,90\n", "symbol,price_change\nA,absolute\n");
-        double profit = report.firm().scenarioProfits()[0];
+        String prices = "date,A\n2024-01-02,99\n2024-01-03,90\n2024-01-04,90\n";
+        String model = "symbol,price_change\nA,absolute\n";
+        assertIncomplete(prices, model, "--adjusted-through");
 
-        assertThatThrownBy(() -> assertThat(profit).isEqualTo(-10))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("-9.0");
+        LocalDate exDate = LocalDate.of(2024, 1, 8);
+        adjustedThrough = exDate;
+        assertIncomplete(prices, model, "--splits");
+
+        splits = new SplitHistory(true, List.of(new SplitHistory.Entry(1, exDate, 10, 9, false))).withLaterSplitsListed();
+        assertScenarios(prices, model, -10, 0);
+    }
+
+    @Test
+    void listOfBookedSplitsDoesNotOverrideAMarkInOtherUnits() throws IOException {
+        splits = SplitHistory.EMPTY.withLaterSplitsListed();
+        String prices = "date,A\n2024-01-03,51\n2024-01-04,50\n2024-01-05,50\n2024-01-08,50\n";
+        String model = "symbol,price_change\nA,absolute\n";
+        assertIncomplete(prices, model, "a split after the cut");
+        assertScenarios(prices.replace(",5", ",9"), model, -1, 0);
+    }
+
+    /** The cut is of January 5, the ex-date of an 8-for-7 split that it lacks. */
+    @Test
+    void closeThatIsNewerThanTheMarksNeedsTheLaterSplits() throws IOException {
+        String prices = "date,A\n2024-01-03,100\n2024-01-04,100\n2024-01-05,87.5\n";
+        marksDate = null;
+        assertIncomplete(prices, "newer than the marks");
+        marksDate = LocalDate.of(2024, 1, 4);
+        assertIncomplete(prices, "newer than the marks");
+
+        splits = new SplitHistory(true, List.of(new SplitHistory.Entry(1, LocalDate.of(2024, 1, 5), 8, 7, false))).withLaterSplitsListed();
+        adjustedThrough = MarketDataFiles.UNADJUSTED;
+        assertScenarios(prices, null, 0, 0);
     }
 
     @Test
@@ -422,6 +448,6 @@ class PriceHistoryTest {
                 2,
                 CsvOptions.DEFAULT,
                 adjustedThrough);
-        return RiskCalculator.computeReport(book.renderCut(), splits, new MarketData(files), RiskSettings.DEFAULT);
+        return RiskCalculator.computeReport(book.renderCut(), splits.withMarksDate(marksDate), new MarketData(files), RiskSettings.DEFAULT);
     }
 }
