@@ -653,12 +653,13 @@ class ReportBookerTest {
                 .contains("the original's trade date is closed");
     }
 
-    /** A cancel of 50 is partial before the correction to 50, and full after it. */
+    /** Under version 3, a cancel of 50 is partial before the correction to 50, and full after it. */
     @ParameterizedTest
     @CsvSource({"H,G,NEW,E0,false", "G,H,NEW,E0,true", "H,G,IBM,E1,false"})
     void amendmentThatTheGatewayRefusedKeepsItsOrder(
             String firstType, String secondType, String symbol, String earlierId, boolean isCancelled)
             throws Exception {
+        cluster.version = 3;
         String terms = "|19=E1|" + PURCHASE.replace("32=100", "32=50");
         String first = "17=" + firstType + "|150=" + firstType + terms.replace("IBM", symbol);
         String second = "17=" + secondType + "|150=" + secondType + terms;

@@ -44,13 +44,13 @@ class CancelOrderTest {
     private static final Cancel BACKDATED_CANCEL =
             new Cancel(createId("x"), FILL.id(), 0, 0, false, BigDecimal.valueOf(50));
 
-    private final StateFixture state = new StateFixture();
+    private StateFixture state = new StateFixture();
 
     @Test
     void pendingCancelMatchesNoCorrectionThatWasSupersededBeforeIt() {
         List<Trade> trades = new ArrayList<>(List.of(FILL, FIRST, SECOND, THIRD, ACCOUNT_CANCEL));
         forEachPermutation(trades, 0, order -> {
-            StateFixture ordered = new StateFixture();
+            StateFixture ordered = new StateFixture(3);
             order.forEach(ordered::applyCommand);
             ordered.restartMachine(1);
             ordered.requireApplied(ACCOUNT_CORRECTION);
@@ -76,6 +76,7 @@ class CancelOrderTest {
     @ParameterizedTest
     @CsvSource({"false,false", "false,true", "true,false", "true,true"})
     void firstRejectionCountsAfterItsDateHasClosed(boolean isCorrectionFirst, boolean isFillBeforeClosing) {
+        state = new StateFixture(3);
         Trade first = isCorrectionFirst ? BACKDATED_CORRECTION : BACKDATED_CANCEL;
         state.requireRejected(Group.of(INVALID_FILL, first), Reason.ZERO_QUANTITY);
         state.requireApplied(isCorrectionFirst ? BACKDATED_CANCEL : BACKDATED_CORRECTION, first);
@@ -93,6 +94,7 @@ class CancelOrderTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void groupedCancelOfAClosedDateMatchesOnlyTheCorrectionBeforeIt(boolean isCorrectionFirst) {
+        state = new StateFixture(3);
         state.requireApplied(
                 isCorrectionFirst
                         ? Group.of(BACKDATED_CORRECTION, BACKDATED_CANCEL)
@@ -116,6 +118,7 @@ class CancelOrderTest {
 
     @Test
     void attachedCorrectionOfAClosedDatePrecedesAResentCancel() {
+        state = new StateFixture(3);
         Cancel cancel = BACKDATED_CANCEL.withIds(createId(1, "x"), FILL.id());
         state.requireApplied(FILL, BACKDATED_CORRECTION);
         state.requireRejected(Group.of(INVALID_FILL, cancel), Reason.ZERO_QUANTITY);
@@ -144,6 +147,7 @@ class CancelOrderTest {
 
     @Test
     void waitingCancelOfAClosedCorrectionIsTriedAgain() {
+        state = new StateFixture(3);
         state.requireApplied(
                 BACKDATED_CORRECTION,
                 SECOND,

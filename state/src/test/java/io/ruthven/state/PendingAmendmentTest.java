@@ -20,6 +20,7 @@ import io.ruthven.protocol.command.PendingAmendment;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.command.Trade;
 import java.math.BigDecimal;
 import java.util.List;
@@ -34,7 +35,7 @@ class PendingAmendmentTest {
     private static final Correction CORRECTION = createCorrection("c", "a", "50", "0");
     private static final Cancel PARTIAL_CANCEL = createQuantityCancel("a");
 
-    private final StateFixture state = new StateFixture();
+    private StateFixture state = new StateFixture();
 
     @Test
     void partialCancelDoesNotMatchALaterCorrection() {
@@ -51,8 +52,42 @@ class PendingAmendmentTest {
 
     @Test
     void cancelMatchesTheQuantityOfAnEarlierCorrection() {
+        state = new StateFixture(3);
         state.requireApplied(CORRECTION, PARTIAL_CANCEL, FILL);
 
+        assertThat(state.getNonZeroRows()).isEmpty();
+    }
+
+    /** Each sequence of up to four of the commands, with repeats, has the same results without its rejected ones. */
+    @Test
+    void rejectionChangesNoLaterResult() {
+        List<Command> commands = List.of(
+                FILL, CORRECTION, PARTIAL_CANCEL, createQuantityCancel("c"), createCorrection("c", "a", "0", "0"));
+        for (int code = 0; code < 625; code++) {
+            StateFixture all = new StateFixture();
+            StateFixture accepted = new StateFixture();
+            for (int digits = code, index = 0; index < 4; digits /= 5, index++) {
+                Command command = commands.get(digits % 5);
+                Result result = all.applyCommand(command);
+                if (result.status() != Status.REJECTED) {
+                    assertThat(accepted.applyCommand(command)).usingRecursiveComparison().ignoringFields("position").isEqualTo(result);
+                }
+            }
+            assertThat(accepted.getRows()).isEqualTo(all.getRows());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cancelThatNamesTheFillCannotStateACorrectedQuantity(boolean wasSentFirst) {
+        long position = state.requireApplied(FILL);
+        if (wasSentFirst) {
+            state.requireRejected(PARTIAL_CANCEL, Reason.ORIGINAL_MISMATCH, position);
+        }
+        state.requireApplied(CORRECTION);
+        state.requireRejected(PARTIAL_CANCEL, Reason.ORIGINAL_MISMATCH, position);
+
+        state.requireApplied(createQuantityCancel("c"));
         assertThat(state.getNonZeroRows()).isEmpty();
     }
 
@@ -103,6 +138,7 @@ class PendingAmendmentTest {
 
     @Test
     void repairedCancelMatchesACorrectionBeforeItsRejection() {
+        state = new StateFixture(3);
         long fillPosition = state.requireApplied(FILL);
         state.requireApplied(CORRECTION);
         state.requireRejected(
@@ -121,7 +157,7 @@ class PendingAmendmentTest {
         Trade second = isCorrectionFirst ? PARTIAL_CANCEL : CORRECTION;
         for (List<Command> order : List.<List<Command>>of(
                 List.of(Group.of(first, second), FILL), List.of(Group.of(first, second, FILL)))) {
-            StateFixture ordered = new StateFixture();
+            StateFixture ordered = new StateFixture(3);
             order.forEach(ordered::requireApplied);
 
             assertThat(ordered.getRows()).containsExactly(createRow(STOCK, isCorrectionFirst ? "0" : "50", "0"));
@@ -150,6 +186,7 @@ class PendingAmendmentTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void resentCancelCountsFromTheRejectionOfItsGroup(boolean followsCorrection) {
+        state = new StateFixture(3);
         Fill invalid = createFill("b", "0", "0");
         state.requireApplied(FILL);
         state.requireRejected(
@@ -164,6 +201,7 @@ class PendingAmendmentTest {
 
     @Test
     void resentCorrectionCountsFromItsRejection() {
+        state = new StateFixture(3);
         Execution execution = new Execution(9, STOCK, BigDecimal.valueOf(100), BigDecimal.ZERO, 0);
         List<Command> file = List.of(
                 new Fill(FILL.id(), execution),
@@ -182,6 +220,7 @@ class PendingAmendmentTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void rejectedAmendmentsKeepTheOrderInWhichTheyWereFirstSent(boolean isCorrectionFirst) {
+        state = new StateFixture(3);
         Fill invalid = createFill("b", "0", "0");
         state.requireApplied(FILL);
         state.requireRejected(Group.of(invalid, isCorrectionFirst ? CORRECTION : PARTIAL_CANCEL), Reason.ZERO_QUANTITY);
@@ -195,6 +234,7 @@ class PendingAmendmentTest {
     @ParameterizedTest
     @CsvSource({"cancel, 50", "correction and cancel, 0", "cancel and correction, 50", "group, 50"})
     void pendingAmendmentsOfAClosedDateApplyWithoutItsHistory(String earlyCommands, String expectedQuantity) {
+        state = new StateFixture(3);
         Fill fill = createFill(createId(1, "a"), STOCK, "100", "0");
         Cancel cancel = PARTIAL_CANCEL.withIds(PARTIAL_CANCEL.id(), fill.id());
         Correction correction = new Correction(CORRECTION.id(), fill.id(), CORRECTION.execution());
@@ -215,6 +255,7 @@ class PendingAmendmentTest {
 
     @Test
     void furtherCancelMustMatchTheFirstOrLastContents() {
+        state = new StateFixture(3);
         long fillPosition = state.requireApplied(FILL);
         state.requireApplied(CORRECTION, createCancel("y", "a"));
         state.restartMachine(1);
@@ -256,6 +297,7 @@ class PendingAmendmentTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void amendmentCountsFromTheRejectionOfItsPlaceholder(boolean isCorrectionFirst) {
+        state = new StateFixture(3);
         state.requireApplied(FILL);
         state.requireRejected(createFill(isCorrectionFirst ? "c" : "x", "0", "0"), Reason.ZERO_QUANTITY);
         state.applyCommand(isCorrectionFirst ? PARTIAL_CANCEL : CORRECTION);

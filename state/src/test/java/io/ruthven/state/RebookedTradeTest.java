@@ -36,7 +36,7 @@ class RebookedTradeTest {
     private static final Fill FILL = createFill(TEXT, "4", "1");
     private static final Split SPLIT = new Split(createBackOfficeId("split"), STOCK, 2, 1, "2 for 1");
 
-    private final StateFixture state = new StateFixture();
+    private StateFixture state = new StateFixture();
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
@@ -90,6 +90,7 @@ class RebookedTradeTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void rebookedAmendmentPrecedesALaterDatedOneThatWasRejectedFirst(boolean isCancelRebooked) {
+        state = new StateFixture(3);
         FillId rebookedId = createId("late-20260302:E2");
         FillId laterId = createId("E3");
         state.closeDatesBefore(0);

@@ -52,22 +52,6 @@ class StateKnownIssuesTest {
                 .hasMessageContaining("APPLIED");
     }
 
-    @Test
-    void rejectedCancelDoesNotAffectAnotherWithItsIdentity() {
-        StateFixture state = new StateFixture();
-        long position = state.requireApplied(createFill("b", "100", "0"), createFill("a", "30", "0"));
-        state.requireRejected(
-                new Cancel(createId("x"), createId("a"), 0, 0, false, BigDecimal.valueOf(100)),
-                Reason.ORIGINAL_MISMATCH,
-                position);
-        state.requireApplied(createCorrection("c", "b", "50", "0"));
-        Cancel cancel = new Cancel(createId("x"), createId("b"), 0, 0, false, BigDecimal.valueOf(50));
-
-        assertThatThrownBy(() -> state.requireApplied(cancel))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("ORIGINAL_MISMATCH");
-    }
-
     /** Later commands wait for each record that is read. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -38,6 +38,11 @@ final class LoadFillsCommand extends CsvLoadCommand {
                     "For --rebook-closed-dates: holds the output directories of eod, whose archives replace deleted history.")
     private @Nullable Path extractsDirectory;
 
+    @Option(
+            names = "--whole-cancels",
+            description = "Every cancel is of a whole fill, so its quantity is not compared with the booking that it names.")
+    private boolean hasWholeCancels;
+
     private @Nullable RuthvenClient client;
     private int stateMachineVersion;
 
@@ -60,7 +65,8 @@ final class LoadFillsCommand extends CsvLoadCommand {
 
     @Override
     RowParser createParser(CsvInput input, FieldResolver resolver) {
-        return new FillRowParser(input, resolver, this::fetchStateMachineVersion);
+        // A cancel of version 2 states its account and instrument, but no quantity.
+        return new FillRowParser(input, resolver, () -> Math.min(fetchStateMachineVersion(), hasWholeCancels ? 2 : Integer.MAX_VALUE));
     }
 
     @Override

@@ -336,6 +336,17 @@ class BrokerFileTest {
     }
 
     @Test
+    void cancelWithACorrectedQuantityNeedsAStatement() {
+        String rows = "fill_id,symbol,qty,price,action,original_fill_id / a,ACME,100,1,new, / c,ACME,50,1,correct,a"
+                + " / x,ACME,50,1,cancel,a";
+        assertThat(loadFills(rows, null).assertExitStatus(1).err()).contains("--whole-cancels");
+        assertThat(readRows()).isEqualTo("1 50 -50");
+
+        loadFills(rows, "--whole-cancels").assertExitStatus(0);
+        assertThat(readRows()).isEqualTo("1 0 0");
+    }
+
+    @Test
     void cancelReversesOnlyAFillOfItsInstrument() {
         loadFills("fill_id,symbol,qty,price / a,ACME,1,1", null).assertExitStatus(0);
         assertThat(loadFills("fill_id,symbol,action,original_fill_id / x,SAP,cancel,a", null)

@@ -19,6 +19,10 @@ public enum Feature {
 
     /** A source may be defined, and then states when it has finished a date. */
     DEFINED_SOURCES(4),
+
+    /** No result depends on when an amendment was first sent, so a rejection records no attempt. */
+    STATELESS_REJECTIONS(4),
+
     /** Accounts and instruments have named attributes. */
     ATTRIBUTES(4);
 

@@ -46,7 +46,7 @@ public enum Reason {
     VERSION_NOT_ACTIVE("the command needs a newer state machine version; upgrade every voter", UNSUPPORTED_VERSION),
     CANCELLED("the fill is cancelled, so this booking changes no position", NONE),
     ORIGINAL_MISMATCH(
-            "the original has another account, instrument or quantity than the cancel states; to change a quantity, send a correction; to cancel the whole fill, state no quantity",
+            "the original has another account, instrument or quantity than the cancel states; to change a quantity, send a correction; to cancel the whole fill, name its last correction or state no quantity, as with load fills --whole-cancels",
             CONTENTS_DIFFER),
     ORIGINAL_DATE_REQUIRED("the original exists only in an earlier trade date; state original_trade_date", MALFORMED),
     ORIGINAL_NOT_FOUND("no back-office booking has the original's trade date and ID", MALFORMED),

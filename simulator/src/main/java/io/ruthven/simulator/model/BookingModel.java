@@ -70,6 +70,10 @@ final class BookingModel {
         return Result.ofApplied(book.position);
     }
 
+    void ignoreAttempts() {
+        chains.ignoresAttempts = true;
+    }
+
     void activateVersion3() {
         book.activateVersion3();
         for (Book.Booked entry : book.booked.values()) {

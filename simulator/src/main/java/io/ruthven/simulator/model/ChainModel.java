@@ -50,12 +50,16 @@ final class ChainModel {
     /** By fill, the corrections that the current command has seen. */
     private final Map<Fill, List<Correction>> seenCorrections = new HashMap<>();
 
+    /** From version 4 on, the order in which amendments were sent does not matter. */
+    boolean ignoresAttempts;
+
     ChainModel(Book book) {
         this.book = book;
     }
 
     ChainModel copy() {
         ChainModel copy = new ChainModel(book);
+        copy.ignoresAttempts = ignoresAttempts;
         copy.attached.addAll(attached);
         copy.pending.addAll(pending);
         copy.version1Ids.addAll(version1Ids);
@@ -345,7 +349,7 @@ final class ChainModel {
                         seenCorrections.getOrDefault(fill, List.of()).stream())
                 .toList();
         Predicate<Correction> precedesCancel = correction ->
-                cancel.originalId().equals(correction.id()) || getFirstPosition(correction) < getFirstPosition(cancel);
+                cancel.originalId().equals(correction.id()) || (!ignoresAttempts && getFirstPosition(correction) < getFirstPosition(cancel));
         List<Correction> superseding = Stream.concat(
                         selectEarlierMembers(findMembers(fill).stream()
                                 .filter(Correction.class::isInstance)
@@ -357,7 +361,7 @@ final class ChainModel {
                 .toList();
         return candidates.stream()
                 .filter(correction -> matchesExecution(cancel, correction.execution()))
-                .filter(correction -> outranksAll(correction, candidates) || outranksAll(correction, superseding))
+                .filter(correction -> outranksAll(correction, candidates) || (!ignoresAttempts && outranksAll(correction, superseding)))
                 .anyMatch(correction -> precedesCancel.test(correction) || matchesQuantity(cancel, fill.execution()));
     }
 

@@ -11,6 +11,7 @@ import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.CreatePastCut;
 import io.ruthven.protocol.command.DeleteHistory;
 import io.ruthven.protocol.command.DismissPending;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.FreezeDates;
@@ -386,6 +387,9 @@ public final class ReferenceModel {
             }
             if (!book.isAtLeastVersion3() && genesis.stateMachineVersion() >= 3) {
                 bookingModel.activateVersion3();
+            }
+            if (Feature.STATELESS_REJECTIONS.isActiveIn(genesis.stateMachineVersion())) {
+                bookingModel.ignoreAttempts();
             }
         } else if (command instanceof StartSharding) {
             book.isSharded = true;

@@ -4,6 +4,7 @@ import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Correction;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Trade;
@@ -20,7 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One transaction's view of the order in which amendments were first sent. Versions 1 and 2 record no attempts. */
+/** One transaction's view of the order in which amendments were first sent. Only version 3 records and compares attempts. */
 public final class AttemptOrder {
     /** This revision of an amendment's identity holds its first attempt, unless its entry tells that. No chain reaches it. */
     private static final int ATTEMPT_REVISION = Integer.MAX_VALUE;
@@ -58,15 +59,23 @@ public final class AttemptOrder {
         }
     }
 
+    private boolean isActive() {
+        return context.isAtLeastVersion3() && !isSuperseded();
+    }
+
+    boolean isSuperseded() {
+        return context.catalogs().getLog().hasFeature(Feature.STATELESS_REJECTIONS);
+    }
+
     /** Has no effect if {@code id} has an earlier attempt. */
     void recordAttempt(FillId id, Attempt attempt) {
-        if (context.isAtLeastVersion3() && findRecordedAttempt(id) == null) {
+        if (isActive() && findRecordedAttempt(id) == null) {
             context.recorder().recordChain(id, ATTEMPT_REVISION, attempt::encode);
         }
     }
 
     void stageAttachment(Amendment amendment, FillId rootId) {
-        if (amendment instanceof Correction && amendment.id().getEpochDay() < rootId.getEpochDay()) {
+        if (isActive() && amendment instanceof Correction && amendment.id().getEpochDay() < rootId.getEpochDay()) {
             rootIdsByBackdatedId.put(amendment.id(), rootId);
         }
     }

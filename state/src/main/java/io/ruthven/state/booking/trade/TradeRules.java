@@ -298,15 +298,18 @@ public final class TradeRules {
         return hasAttached;
     }
 
-    /** A partial cancel is followed by a correction to the remaining quantity, which may equal the cancelled one. */
+    /**
+     * A partial cancel is followed by a correction to the remaining quantity, which may equal the cancelled one. So a cancel may state
+     * a corrected quantity only if it names the prevailing correction. Version 3 also accepts one that was first sent later.
+     */
     private boolean acceptsAmendment(Chain chain, Amendment amendment) {
         Predicate<Correction> precedesCancel = correction -> correction.id().equals(amendment.originalId())
-                || attempts.isLoggedBefore(correction.id(), amendment.id(), chain.getRootId());
+                || (!attempts.isSuperseded() && attempts.isLoggedBefore(correction.id(), amendment.id(), chain.getRootId()));
         return chain.acceptsAmendment(
                 amendment,
                 () -> pending.findAmendment(amendment.id()) != null,
                 precedesCancel,
-                step -> hasSupersedingCorrection(chain, step, precedesCancel),
+                step -> attempts.isSuperseded() || hasSupersedingCorrection(chain, step, precedesCancel),
                 () -> findTimeline(chain));
     }
 
