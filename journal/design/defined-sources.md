@@ -9,6 +9,8 @@ sent a later date before its backlog, and closed the date for both.
 | Reject `CloseDates` in the state machine | `--confirm` and `--finished-sources` must still override, which needs new fields in two logged commands. The decision stays in `eod`, beside the older rule |
 | `DefineSource` and `FinishDate` in the log | Chosen. Both survive a restart, and a restore loses a statement together with the bookings before it |
 
+- A gateway that had never booked still lost its first date unless somebody defined it. `eod` therefore does count a gateway credential none of whose sources has booked or
+  is defined. One that is issued ahead of time keeps dates open, with a warning, which is the safe error. Counting every source of a credential would do that for each spare one.
 - The finished date only grows, so a late retry is harmless. The price is that a mistyped date could not be taken back, so one beyond tomorrow is rejected.
 - The first rule was "the day after the finished date is unfinished". On Monday that is Saturday, which would keep Friday open every week. Counting only dates with
   bookings fails the other way: a weekday on which only the silent source traded would close. So only idle Saturdays and Sundays are skipped.

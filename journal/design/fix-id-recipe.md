@@ -9,6 +9,13 @@ machine, which took every FIX fill off the fast path and still confused fills th
 | ExecID and direction alone, as FIX promises | The second order's equal fill is lost |
 | ExecID, direction and order | Chosen. Plain fills and cancels, no lookups, and both orders are booked. The price: an amendment with another OrderID stays pending, and another session's copy with another OrderID is a second fill, unless the venue is declared with `RuthvenIgnoredTags=37` |
 
+`benchmarks/fix-gateway` with 30 sessions, three alternating runs on 32 idle cores, including the gateways' starts and stops:
+
+| | Total reports/s | Slowest gateway |
+| --- | --- | --- |
+| `17,54` with `AliasCheck` | 138,000, 140,000, 134,000 | 4,900 to 5,100 |
+| `17,direction,order` | 285,000, 268,000, 273,000 | 10,800 to 11,700 |
+
 ## Where the recipe changes
 
 The plan was a recipe with a first date in `DefineSource`. A running gateway would not notice a new one, and plain fills carry nothing by which the cluster could refuse them.

@@ -165,9 +165,15 @@ final class ClosingGuard {
 
     /** The back office books interactively, so it has no backlog. */
     private List<UnfinishedSource> findUnfinishedSources(LedgerSummary summary, List<IntakeStatus> statuses) {
-        List<Integer> knownSources = statuses.stream()
-                .flatMap(status -> status.knownSources().stream())
-                .toList();
+        Set<Integer> knownSources = new HashSet<>(request.finishedSources());
+        statuses.forEach(status -> knownSources.addAll(status.knownSources()));
+        summary.sources().forEach(totals -> knownSources.add(totals.source()));
+        // A credential often has spare sources, so only a gateway that has used none of them counts, under its first.
+        knownSources.addAll(statuses.stream()
+                .flatMap(status -> status.gatewaySources().stream())
+                .filter(sources -> sources.stream().noneMatch(source -> knownSources.contains(source) || definedSources.isDefined(source)))
+                .map(sources -> sources.nextSetBit(0))
+                .toList());
         Set<LocalDate> activeDates = new HashSet<>(listEndedDates(summary));
         summary.sources().forEach(totals -> activeDates.add(totals.tradeDate()));
         return definedSources

@@ -210,14 +210,14 @@ public final class Replica {
     private void startSessionLoops(Platform platform, ThreadSettings threads) {
         for (int index = 0; index < threads.sessionLoopCount(); index++) {
             EventLoop loop = platform.startEventLoop("session-" + index, threads.sessionSpinNs());
-            sessionLoops.add(new SessionLoop(loop, platform.getClock(), sequencer));
+            sessionLoops.add(new SessionLoop(loop, platform.getClock(), sequencer, acceptor::listGatewaySources));
         }
         if (sessionLoops.isEmpty()) {
-            sessionLoops.add(new SessionLoop(sequencer.getLoop(), platform.getClock(), sequencer));
+            sessionLoops.add(new SessionLoop(sequencer.getLoop(), platform.getClock(), sequencer, acceptor::listGatewaySources));
         }
         for (int index = 0; index < threads.bulkLoopCount(); index++) {
             bulkLoops.add(
-                    new SessionLoop(platform.startBulkEventLoop("bulk-" + index), platform.getClock(), sequencer));
+                    new SessionLoop(platform.startBulkEventLoop("bulk-" + index), platform.getClock(), sequencer, acceptor::listGatewaySources));
         }
     }
 }

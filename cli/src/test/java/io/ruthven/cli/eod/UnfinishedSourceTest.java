@@ -322,6 +322,20 @@ class UnfinishedSourceTest {
     }
 
     @Test
+    void keepsADateOpenForAGatewayThatHasNeverBooked() throws IOException {
+        cluster.runJson("credential", "issue", "daily", "--role", "gateway", "--sources", "5-7");
+        cluster.runJson("credential", "issue", "new", "--role", "gateway", "--sources", "9-20");
+        // A new connection reloads the credentials.
+        cluster.runJson("status");
+        runTradeDate(1);
+        assertThat(runTradeDate(2)).isEmpty();
+        assertThat(warnings).singleElement().asString().contains("a backlog of source 9 for 2026-03-01;");
+
+        applyCommands(client, createSource9Fill(1, "first"), createSource9Fill(3, "later"));
+        assertThat(runTradeDate(3)).hasSize(2);
+    }
+
+    @Test
     @Tag("known-issue")
     void keepsADateOpenForAnUndefinedSourceThatHasNeverBooked() throws IOException {
         runTradeDate(1);

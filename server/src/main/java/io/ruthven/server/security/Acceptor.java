@@ -1,13 +1,13 @@
 package io.ruthven.server.security;
 
 import io.ruthven.protocol.MalformedDataException;
-import io.ruthven.protocol.handshake.HandshakeMessage;
 import io.ruthven.protocol.handshake.HandshakeMessage.Challenge;
 import io.ruthven.protocol.handshake.HandshakeMessage.Hello;
 import io.ruthven.protocol.handshake.HandshakeMessage.Proof;
-import io.ruthven.protocol.handshake.HandshakeMessage.Refusal;
 import io.ruthven.protocol.handshake.HandshakeMessage.Refusal.Cause;
+import io.ruthven.protocol.handshake.HandshakeMessage.Refusal;
 import io.ruthven.protocol.handshake.HandshakeMessage.Welcome;
+import io.ruthven.protocol.handshake.HandshakeMessage;
 import io.ruthven.protocol.handshake.Purpose;
 import io.ruthven.protocol.handshake.Token;
 import io.ruthven.runtime.Connection;
@@ -19,6 +19,8 @@ import java.security.MessageDigest;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -98,6 +100,15 @@ public final class Acceptor {
     /** Thread-safe, without I/O. */
     public boolean isRevoked(X509Certificate certificate) {
         return registry.findCertificate(certificate) == null;
+    }
+
+    /** Returns the distinct sets of sources that the gateway credentials allow. Thread-safe, without I/O. */
+    public List<BitSet> listGatewaySources() {
+        return registry.getCredentials().stream()
+                .map(credential -> credential.principal().sources().toBitSet())
+                .filter(sources -> !sources.isEmpty())
+                .distinct()
+                .toList();
     }
 
     public int getConnectionCount() {

@@ -37,6 +37,10 @@ public final class SourceSet {
         return source > 0 && sources.get(source);
     }
 
+    BitSet toBitSet() {
+        return (BitSet) sources.clone();
+    }
+
     public boolean isEmpty() {
         return sources.isEmpty();
     }

@@ -10,14 +10,18 @@ import io.ruthven.server.security.Principal;
 import io.ruthven.server.sequencer.Outbox;
 import io.ruthven.server.sequencer.Sequencer;
 import io.ruthven.server.sequencer.admission.SubmissionCodec;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** An event loop of a replica with its client connections, and what their submissions share. */
 public final class SessionLoop extends RequestLoop {
     static final long HEARTBEAT_INTERVAL_NS = 20_000_000;
 
     final Sequencer sequencer;
+    final Supplier<List<BitSet>> gatewaySources;
     final Outbox toSequencer;
     final SubmissionCodec codec;
     final SubmitterCount submitters = new SubmitterCount();
@@ -30,8 +34,9 @@ public final class SessionLoop extends RequestLoop {
     private boolean isHeartbeatScheduled;
     private LeaderNotice notice = new LeaderNotice(0, 0, false);
 
-    public SessionLoop(EventLoop loop, Clock clock, Sequencer sequencer) {
+    public SessionLoop(EventLoop loop, Clock clock, Sequencer sequencer, Supplier<List<BitSet>> gatewaySources) {
         super(loop, clock);
+        this.gatewaySources = gatewaySources;
         this.sequencer = sequencer;
         toSequencer = new Outbox(sequencer.getLoop());
         codec = sequencer.addSessionLoop(loop, toSequencer, this::broadcastNotice);
