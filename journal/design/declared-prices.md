@@ -45,7 +45,7 @@ Removing the votes on marks left two inputs with a figure that could be wrong, a
 
 | Input | Why it could be wrong | Now |
 | --- | --- | --- |
-| Absolute changes at half the mark, with the cluster's list | The list has only the booked splits, and the vendor may have adjusted for another | Incomplete until the adjustment is stated |
+| Absolute changes at half the mark, with the cluster's list | The list has only the booked splits, and the vendor may have adjusted for another | Incomplete until the adjustment is stated, if the file has a row after the cut. Without that condition, a crash of the share lost its figures |
 | Offline, a close of the cut's date 12.5% below the mark | The cut can precede that date's split | Incomplete unless the marks have that date. No threshold decides it |
 | Offline, absolute changes of a share in a file that ends before the cut | It may have been downloaded after a later split | Incomplete until the adjustment is stated |
 

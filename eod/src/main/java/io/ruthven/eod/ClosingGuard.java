@@ -171,7 +171,8 @@ final class ClosingGuard {
         // A credential often has spare sources, so only a gateway that has used none of them counts, under its first.
         knownSources.addAll(statuses.stream()
                 .flatMap(status -> status.gatewaySources().stream())
-                .filter(sources -> sources.stream().noneMatch(source -> knownSources.contains(source) || definedSources.isDefined(source)))
+                .filter(sources -> sources.stream()
+                        .noneMatch(source -> knownSources.contains(source) || definedSources.isDefined(source)))
                 .map(sources -> sources.nextSetBit(0))
                 .toList());
         Set<LocalDate> activeDates = new HashSet<>(listEndedDates(summary));

@@ -213,11 +213,15 @@ public final class Replica {
             sessionLoops.add(new SessionLoop(loop, platform.getClock(), sequencer, acceptor::listGatewaySources));
         }
         if (sessionLoops.isEmpty()) {
-            sessionLoops.add(new SessionLoop(sequencer.getLoop(), platform.getClock(), sequencer, acceptor::listGatewaySources));
+            sessionLoops.add(
+                    new SessionLoop(sequencer.getLoop(), platform.getClock(), sequencer, acceptor::listGatewaySources));
         }
         for (int index = 0; index < threads.bulkLoopCount(); index++) {
-            bulkLoops.add(
-                    new SessionLoop(platform.startBulkEventLoop("bulk-" + index), platform.getClock(), sequencer, acceptor::listGatewaySources));
+            bulkLoops.add(new SessionLoop(
+                    platform.startBulkEventLoop("bulk-" + index),
+                    platform.getClock(),
+                    sequencer,
+                    acceptor::listGatewaySources));
         }
     }
 }

@@ -70,7 +70,10 @@ class PendingAmendmentTest {
                 Command command = commands.get(digits % 5);
                 Result result = all.applyCommand(command);
                 if (result.status() != Status.REJECTED) {
-                    assertThat(accepted.applyCommand(command)).usingRecursiveComparison().ignoringFields("position").isEqualTo(result);
+                    assertThat(accepted.applyCommand(command))
+                            .usingRecursiveComparison()
+                            .ignoringFields("position")
+                            .isEqualTo(result);
                 }
             }
             assertThat(accepted.getRows()).isEqualTo(all.getRows());

@@ -40,7 +40,8 @@ final class LoadFillsCommand extends CsvLoadCommand {
 
     @Option(
             names = "--whole-cancels",
-            description = "Every cancel is of a whole fill, so its quantity is not compared with the booking that it names.")
+            description =
+                    "Every cancel is of a whole fill, so its quantity is not compared with the booking that it names.")
     private boolean hasWholeCancels;
 
     private @Nullable RuthvenClient client;
@@ -66,7 +67,8 @@ final class LoadFillsCommand extends CsvLoadCommand {
     @Override
     RowParser createParser(CsvInput input, FieldResolver resolver) {
         // A cancel of version 2 states its account and instrument, but no quantity.
-        return new FillRowParser(input, resolver, () -> Math.min(fetchStateMachineVersion(), hasWholeCancels ? 2 : Integer.MAX_VALUE));
+        return new FillRowParser(
+                input, resolver, () -> Math.min(fetchStateMachineVersion(), hasWholeCancels ? 2 : Integer.MAX_VALUE));
     }
 
     @Override

@@ -13,7 +13,9 @@ import java.util.List;
  * @param knownSources those that had a booking at any closing of dates
  * @param gatewaySources those of each gateway credential. Empty, and then not encoded, before protocol version 3
  */
-public record IntakeStatus(long maxHeapBytes, List<Resend> resends, List<Integer> knownSources, List<BitSet> gatewaySources) implements Response {
+public record IntakeStatus(
+        long maxHeapBytes, List<Resend> resends, List<Integer> knownSources, List<BitSet> gatewaySources)
+        implements Response {
     public IntakeStatus(long maxHeapBytes, List<Resend> resends, List<Integer> knownSources) {
         this(maxHeapBytes, resends, knownSources, List.of());
     }
@@ -27,13 +29,15 @@ public record IntakeStatus(long maxHeapBytes, List<Resend> resends, List<Integer
         writer.writeLong(maxHeapBytes).writeList(resends, Resend::encodeBody);
         writer.writeList(knownSources, (source, output) -> output.writeShort(source));
         if (!gatewaySources.isEmpty()) {
- writer.writeList(gatewaySources, (sources, output) -> output.writeBytes(sources.toByteArray()));
-}
+            writer.writeList(gatewaySources, (sources, output) -> output.writeBytes(sources.toByteArray()));
+        }
     }
 
     static IntakeStatus decode(ByteReader reader) {
         return new IntakeStatus(
-                reader.readLong(), reader.readList(Resend::decodeBody), reader.readList(ByteReader::readUnsignedShort),
- reader.getRemaining() == 0 ? List.of() : reader.readList(input -> BitSet.valueOf(input.readBytes())));
+                reader.readLong(),
+                reader.readList(Resend::decodeBody),
+                reader.readList(ByteReader::readUnsignedShort),
+                reader.getRemaining() == 0 ? List.of() : reader.readList(input -> BitSet.valueOf(input.readBytes())));
     }
 }

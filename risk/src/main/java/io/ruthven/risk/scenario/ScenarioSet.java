@@ -46,7 +46,8 @@ public final class ScenarioSet {
         this.marketData = marketData;
         this.cutDates = cutDates;
         areLaterSplitsKnown = splits.hasLaterSplits();
-        boolean hasCurrentMarks = splits.marksDate() != null && !splits.marksDate().isBefore(cutDates.utcDate());
+        boolean hasCurrentMarks =
+                splits.marksDate() != null && !splits.marksDate().isBefore(cutDates.utcDate());
         unitsDate = cutDates.findCurrentDate().minusDays(hasCurrentMarks ? 0 : 1);
         adjustedThrough = MarketDataFiles.LAST_ROW.equals(marketData.files.adjustedThrough())
                 ? marketData.prices.getLastFileDate()
@@ -126,11 +127,20 @@ public final class ScenarioSet {
         boolean isAbsolute = key.method() == Method.ABSOLUTE;
         boolean isStatedUnadjusted = Objects.equals(isStatedAdjusted, false);
         // A vendor adjusts the history of a share, but not that of a contract.
-        boolean mayBeAdjusted = isAbsolute && !isStatedUnadjusted && adjustedThrough == null
+        boolean mayBeAdjusted = isAbsolute
+                && !isStatedUnadjusted
+                && adjustedThrough == null
                 && instrument.multiplier().compareTo(BigDecimal.ONE) <= 0;
         boolean hasOwnPrices = key.model().proxy().isEmpty() && mark > 0;
-        if (mayBeAdjusted && (!areLaterSplitsKnown || (hasOwnPrices && isFarFromMark(key, dates.getLastDate(), mark)))) {
-            throw marketData.prices.createError("the price differences may be adjusted for a split after the cut; pass --adjusted-through with none, last-row or a date");
+        boolean hasLaterRows = marketData.prices.getLastFileDate().isAfter(cutDates.findCurrentDate());
+        if (mayBeAdjusted
+                && (!areLaterSplitsKnown
+                        || (hasLaterRows && hasOwnPrices && isFarFromMark(key, dates.getLastDate(), mark)))) {
+            throw marketData.prices.createError(
+                    "the price differences may be adjusted for a split after the cut; pass --adjusted-through with none, last-row or a date"
+                            + (areLaterSplitsKnown
+                                    ? ""
+                                    : ", or --config, or --splits with a column cut_status and every split after the cut"));
         }
         if (areLaterSplitsKnown || isAdjustedThroughout(key)) {
             return;
@@ -138,18 +148,21 @@ public final class ScenarioSet {
         LocalDate lastAdjustedDate = isStatedAdjusted == null && adjustedThrough != null
                 ? adjustedThrough
                 : marketData.prices.getLastFileDate();
-        String remedy = " a split after the cut; pass --config, or --splits with a column cut_status and every split after the cut";
+        String remedy =
+                " a split after the cut; pass --config, or --splits with a column cut_status and every split after the cut";
         if (isAbsolute && !isStatedUnadjusted && lastAdjustedDate.isAfter(unitsDate)) {
             throw marketData.prices.createError("the price differences may be adjusted for" + remedy);
         }
         if (dates.getLastDate().isAfter(unitsDate)) {
-            throw marketData.prices.createError("the price of " + dates.getLastDate() + " may be newer than the marks, and follow" + remedy);
+            throw marketData.prices.createError(
+                    "the price of " + dates.getLastDate() + " may be newer than the marks, and follow" + remedy);
         }
         if (!dates.getLastDate().isBefore(cutDates.utcDate())
                 && hasOwnPrices
                 && isFarFromMark(key, dates.getLastDate(), mark)
                 && !isFarFromMark(key, dates.startDates().get(dates.getScenarioCount() - 1), mark)) {
-            throw marketData.prices.createError("the price of " + dates.getLastDate() + " is far from the mark, and may reflect" + remedy);
+            throw marketData.prices.createError(
+                    "the price of " + dates.getLastDate() + " is far from the mark, and may reflect" + remedy);
         }
     }
 

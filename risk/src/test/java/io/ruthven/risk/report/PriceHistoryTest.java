@@ -187,7 +187,8 @@ class PriceHistoryTest {
         adjustedThrough = exDate;
         assertIncomplete(prices, model, "--splits");
 
-        splits = new SplitHistory(true, List.of(new SplitHistory.Entry(1, exDate, 10, 9, false))).withLaterSplitsListed();
+        splits = new SplitHistory(true, List.of(new SplitHistory.Entry(1, exDate, 10, 9, false)))
+                .withLaterSplitsListed();
         assertScenarios(prices, model, -10, 0);
     }
 
@@ -209,7 +210,8 @@ class PriceHistoryTest {
         marksDate = LocalDate.of(2024, 1, 4);
         assertIncomplete(prices, "newer than the marks");
 
-        splits = new SplitHistory(true, List.of(new SplitHistory.Entry(1, LocalDate.of(2024, 1, 5), 8, 7, false))).withLaterSplitsListed();
+        splits = new SplitHistory(true, List.of(new SplitHistory.Entry(1, LocalDate.of(2024, 1, 5), 8, 7, false)))
+                .withLaterSplitsListed();
         adjustedThrough = MarketDataFiles.UNADJUSTED;
         assertScenarios(prices, null, 0, 0);
     }
@@ -448,6 +450,7 @@ class PriceHistoryTest {
                 2,
                 CsvOptions.DEFAULT,
                 adjustedThrough);
-        return RiskCalculator.computeReport(book.renderCut(), splits.withMarksDate(marksDate), new MarketData(files), RiskSettings.DEFAULT);
+        return RiskCalculator.computeReport(
+                book.renderCut(), splits.withMarksDate(marksDate), new MarketData(files), RiskSettings.DEFAULT);
     }
 }

@@ -233,8 +233,8 @@ class RiskCalculatorTest {
         List<String> exports = new ArrayList<>();
         for (int threadCount : new int[] {1, 2, 7}) {
             ForkJoinPool pool = new ForkJoinPool(threadCount);
-            RiskReport report = pool.submit(
-                            () -> RiskCalculator.computeReport(cut, SplitHistory.EMPTY.withLaterSplitsListed(), marketData, SETTINGS))
+            RiskReport report = pool.submit(() -> RiskCalculator.computeReport(
+                            cut, SplitHistory.EMPTY.withLaterSplitsListed(), marketData, SETTINGS))
                     .get();
             pool.shutdown();
             ByteArrayOutputStream export = new ByteArrayOutputStream();
@@ -300,7 +300,10 @@ class RiskCalculatorTest {
 
     private RiskReport computeReport(String model, String scenarioProfits) throws IOException {
         return RiskCalculator.computeReport(
-                book.renderCut(), SplitHistory.EMPTY.withLaterSplitsListed(), readMarketData(model, scenarioProfits), SETTINGS);
+                book.renderCut(),
+                SplitHistory.EMPTY.withLaterSplitsListed(),
+                readMarketData(model, scenarioProfits),
+                SETTINGS);
     }
 
     private MarketData readMarketData(String model, String scenarioProfits) throws IOException {

@@ -1,13 +1,13 @@
 package io.ruthven.server.security;
 
 import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.handshake.HandshakeMessage;
 import io.ruthven.protocol.handshake.HandshakeMessage.Challenge;
 import io.ruthven.protocol.handshake.HandshakeMessage.Hello;
 import io.ruthven.protocol.handshake.HandshakeMessage.Proof;
-import io.ruthven.protocol.handshake.HandshakeMessage.Refusal.Cause;
 import io.ruthven.protocol.handshake.HandshakeMessage.Refusal;
+import io.ruthven.protocol.handshake.HandshakeMessage.Refusal.Cause;
 import io.ruthven.protocol.handshake.HandshakeMessage.Welcome;
-import io.ruthven.protocol.handshake.HandshakeMessage;
 import io.ruthven.protocol.handshake.Purpose;
 import io.ruthven.protocol.handshake.Token;
 import io.ruthven.runtime.Connection;

@@ -11,8 +11,8 @@ import io.ruthven.protocol.wire.IntakeStatus;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Responder;
-import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.Response;
+import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.SubmitHeader;
 import io.ruthven.runtime.Connection;
 import io.ruthven.server.security.Principal;
@@ -225,7 +225,10 @@ final class Session extends RequestSession {
             sequencer.getSliceFeed().addSubscription(subscribe, owner.loop, responder);
         } else if (request instanceof Request.GetIntakeStatus && protocolVersion > 2) {
             Responder extended = (response, onCopied) -> responder.respond(
-                    response instanceof IntakeStatus status ? status.withGatewaySources(owner.gatewaySources.get()) : response, onCopied);
+                    response instanceof IntakeStatus status
+                            ? status.withGatewaySources(owner.gatewaySources.get())
+                            : response,
+                    onCopied);
             owner.toSequencer.execute(() -> sequencer.answerControlRequest(request, extended));
         } else if (request instanceof Request.GetReadIndex) {
             owner.toSequencer.execute(() -> sequencer.getLogFeed().answerReadIndex(responder));

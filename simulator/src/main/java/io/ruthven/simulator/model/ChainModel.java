@@ -348,8 +348,8 @@ final class ChainModel {
                                 .stream().map(Correction.class::cast),
                         seenCorrections.getOrDefault(fill, List.of()).stream())
                 .toList();
-        Predicate<Correction> precedesCancel = correction ->
-                cancel.originalId().equals(correction.id()) || (!ignoresAttempts && getFirstPosition(correction) < getFirstPosition(cancel));
+        Predicate<Correction> precedesCancel = correction -> cancel.originalId().equals(correction.id())
+                || (!ignoresAttempts && getFirstPosition(correction) < getFirstPosition(cancel));
         List<Correction> superseding = Stream.concat(
                         selectEarlierMembers(findMembers(fill).stream()
                                 .filter(Correction.class::isInstance)
@@ -361,7 +361,8 @@ final class ChainModel {
                 .toList();
         return candidates.stream()
                 .filter(correction -> matchesExecution(cancel, correction.execution()))
-                .filter(correction -> outranksAll(correction, candidates) || (!ignoresAttempts && outranksAll(correction, superseding)))
+                .filter(correction -> outranksAll(correction, candidates)
+                        || (!ignoresAttempts && outranksAll(correction, superseding)))
                 .anyMatch(correction -> precedesCancel.test(correction) || matchesQuantity(cancel, fill.execution()));
     }
 

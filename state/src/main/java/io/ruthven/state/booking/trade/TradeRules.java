@@ -304,7 +304,8 @@ public final class TradeRules {
      */
     private boolean acceptsAmendment(Chain chain, Amendment amendment) {
         Predicate<Correction> precedesCancel = correction -> correction.id().equals(amendment.originalId())
-                || (!attempts.isSuperseded() && attempts.isLoggedBefore(correction.id(), amendment.id(), chain.getRootId()));
+                || (!attempts.isSuperseded()
+                        && attempts.isLoggedBefore(correction.id(), amendment.id(), chain.getRootId()));
         return chain.acceptsAmendment(
                 amendment,
                 () -> pending.findAmendment(amendment.id()) != null,
