@@ -16,6 +16,8 @@ PROPERTIES = dict(
     for line in Path(os.environ["RUTHVEN_CONFIG"]).read_text().splitlines()
     if "=" in line and not line.startswith("#")
 )
+TOKEN_FILE = Path(os.environ["RUTHVEN_CONFIG"]).parent / "credentials" / f"{PROPERTIES.get('principal', 'admin')}.token"
+TOKEN = TOKEN_FILE.read_text().strip()
 CONNECTION = HTTPConnection(PROPERTIES["replica.1.http_address"].replace("\\", ""))
 # The name, the repetitions, the HTTP parameter, the option, and the arguments of read_positions.
 READS = [
@@ -37,8 +39,7 @@ def measure_median(repeat_count: int, read: Callable[[], object]) -> str:
 
 
 def send_request(path: str, body: str | None = None) -> bytes:
-    token = (Path(os.environ["RUTHVEN_CONFIG"]).parent / PROPERTIES["token_file"]).read_text().strip()
-    headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+    headers = {"Authorization": f"Bearer {TOKEN}", "Content-Type": "application/json"}
     CONNECTION.request("GET" if body is None else "POST", path, body, headers)
     response = CONNECTION.getresponse()
     contents = response.read()
