@@ -11,7 +11,9 @@ from ruthven.errors import ConfigError
 
 _ADDRESS = re.compile(r"(replica|learner)\.\d+\.(http_)?address")
 _KNOWN_SETTING = re.compile(
-    _ADDRESS.pattern + r"|learner\.\d+\.site|tls|cluster_id|credentials_directory|principal|server\..+"
+    _ADDRESS.pattern
+    + r"|(replica|learner)\.\d+\.site|shard\.\d+\.(address|failure_domain)|slices"
+    + r"|tls|cluster_id|credentials_directory|principal|server\..+"
 )
 _DEFAULT_SITE = "main"
 _LOOPBACK_HOST = re.compile(r"localhost|127(\.\d{1,3}){3}|::1|(0:){7}1")
