@@ -1,5 +1,6 @@
 package io.ruthven.simulator;
 
+import io.ruthven.protocol.wire.Query;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.protocol.slice.Slices;
 import io.ruthven.simulator.cluster.SimulatedClient;
@@ -96,6 +97,10 @@ public final class ShardedSimulation {
                         + (isDelivered ? " took " : " failed after ") + latency.toMillis() + " ms");
             }
             cluster.getTrace().countEvent(ShardCounter.CUT_WITHOUT_DOMAIN_VERIFIED);
+            if (cluster.awaitResult(client.streamRows(new Query.Rows("", 0))).isEmpty()
+                    || cluster.awaitResult(client.readPositions(1, 0, 0)).isEmpty()) {
+                throw new AssertionError("no progress: a read failed without " + domain);
+            }
             setDomainIsolated(domain, false);
             cluster.runFor(MAX_CUT_LATENCY);
         }

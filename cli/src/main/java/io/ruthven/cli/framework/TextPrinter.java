@@ -101,6 +101,9 @@ public final class TextPrinter {
         if (value instanceof Double number && Double.isFinite(number)) {
             return JsonObject.formatScalar(BigDecimal.valueOf(number));
         }
+        if (value instanceof Number || value instanceof String) {
+            return escapeControlCharacters(JsonObject.formatScalar(value));
+        }
         StringJoiner joiner = new StringJoiner(", ").setEmptyValue("none");
         if (value instanceof JsonObject object) {
             object.getFields().forEach((name, field) -> joiner.add(name + "=" + formatValue(field)));
@@ -114,9 +117,11 @@ public final class TextPrinter {
 
     /** Keeps a name that another user chose from acting on the terminal or forging a line. */
     private static String escapeControlCharacters(String text) {
-        return CONTROL_CHARACTER
-                .matcher(text)
-                .replaceAll(
-                        match -> String.format("\\\\x%02x", (int) match.group().charAt(0)));
+        for (int index = 0; index < text.length(); index++) {
+            if (Character.isISOControl(text.charAt(index))) {
+                return CONTROL_CHARACTER.matcher(text).replaceAll(match -> String.format("\\\\x%02x", (int) match.group().charAt(0)));
+            }
+        }
+        return text;
     }
 }

@@ -1,5 +1,6 @@
 package io.ruthven.client.read;
 
+import java.util.concurrent.atomic.AtomicReference;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.wire.Query;
@@ -58,7 +59,16 @@ public final class ReadStream<T> implements AutoCloseable {
 
     /** Returns the remaining entries. Consuming them blocks, and may throw {@link RequestFailedException}. */
     public Stream<List<T>> streamBatches() {
-        return Stream.generate(this::awaitBatch).takeWhile(batch -> !batch.isEmpty());
+        AtomicReference<CompletableFuture<List<T>>> nextBatch = new AtomicReference<>(readBatch());
+        return Stream.generate(() -> {
+                    // The next batch is decoded while the consumer processes this one.
+                    List<T> batch = awaitBatch(nextBatch.get());
+                    if (!batch.isEmpty()) {
+                        nextBatch.set(readBatch());
+                    }
+                    return batch;
+                })
+                .takeWhile(batch -> !batch.isEmpty());
     }
 
     @Override
@@ -66,9 +76,9 @@ public final class ReadStream<T> implements AutoCloseable {
         read.close();
     }
 
-    private List<T> awaitBatch() {
+    private static <T> List<T> awaitBatch(CompletableFuture<List<T>> batch) {
         try {
-            return readBatch().join();
+            return batch.join();
         } catch (CompletionException e) {
             throw RequestFailedException.fromCause(Objects.requireNonNullElse(e.getCause(), e));
         }

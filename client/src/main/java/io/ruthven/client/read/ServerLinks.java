@@ -1,5 +1,6 @@
 package io.ruthven.client.read;
 
+import io.ruthven.protocol.wire.CheckedAnswers;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.wire.ErrorCode;
@@ -98,7 +99,8 @@ final class ServerLinks {
             }
         }
 
-        private void finishCall(Response response) {
+        private void finishCall(Response received) {
+            Response response = received instanceof Response.Answer answer ? CheckedAnswers.verifyAnswer(answer) : received;
             isDone = true;
             fragments = null;
             link.overdueCount -= isOverdue ? 1 : 0;

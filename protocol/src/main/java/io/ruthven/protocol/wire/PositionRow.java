@@ -28,8 +28,8 @@ public record PositionRow(int accountId, int instrumentId, BigDecimal quantity, 
 
     public static PositionRow decode(int accountId, ByteReader reader) {
         int instrumentId = reader.readVarInt(Integer.MAX_VALUE);
-        BigDecimal quantity = BigDecimal.valueOf(reader.readSignedVarLong(), reader.readUnsignedByte());
-        return new PositionRow(accountId, instrumentId, Decimals.normalize(quantity), readCash(reader));
+        BigDecimal quantity = createNormalized(reader.readSignedVarLong(), reader.readUnsignedByte());
+        return new PositionRow(accountId, instrumentId, quantity, readCash(reader));
     }
 
     public static List<PositionRow> decodeAll(int accountId, byte[] answer) {
@@ -53,6 +53,15 @@ public record PositionRow(int accountId, int instrumentId, BigDecimal quantity, 
     private static BigDecimal readCash(ByteReader reader) {
         long low = reader.readSignedVarLong();
         long high = reader.readSignedVarLong() ^ (low >> 63);
-        return new Int128(high, low).toBigDecimal(reader.readUnsignedByte());
+        int scale = reader.readUnsignedByte();
+        return high == low >> 63 ? createNormalized(low, scale) : new Int128(high, low).toBigDecimal(scale);
+    }
+
+    /** Equals {@link Decimals#normalize}, without an intermediate object. */
+    private static BigDecimal createNormalized(long unscaled, int scale) {
+        for (; scale > 0 && unscaled % 10 == 0; scale--) {
+            unscaled /= 10;
+        }
+        return BigDecimal.valueOf(unscaled, scale);
     }
 }

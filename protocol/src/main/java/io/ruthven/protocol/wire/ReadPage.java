@@ -19,7 +19,7 @@ public record ReadPage(int slice, boolean isLast, boolean hasDeskAccount, byte[]
                 .writeBytes(entries);
     }
 
-    /** Decodes the answer to {@link Query.ReadPages}. */
+    /** Decodes the answer to {@link Query.ReadPages}, and ignores its checksum. */
     public static List<ReadPage> decodeAll(byte[] answer) {
         return new ByteReader(answer)
                 .readList(reader -> new ReadPage(

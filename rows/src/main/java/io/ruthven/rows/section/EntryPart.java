@@ -64,6 +64,12 @@ public final class EntryPart {
 
     @Nullable
     ByteReader findEntry(int id) {
+        int index = searchId(id);
+        return index < 0 ? null : openEntry(index);
+    }
+
+    /** Returns the index of the entry with {@code id}, or -1. */
+    int searchId(int id) {
         ByteReader reader = new ByteReader(bytes);
         int low = 0;
         for (int high = sampledOffsets.length - 1; low < high; ) {
@@ -78,10 +84,10 @@ public final class EntryPart {
         for (int index = low * SAMPLE_INTERVAL; index < entryLengths.length; offset += entryLengths[index++]) {
             long entryId = readId(reader, offset);
             if (entryId >= id) {
-                return entryId == id ? reader.wrap(bytes, offset, entryLengths[index]) : null;
+                return entryId == id ? index : -1;
             }
         }
-        return null;
+        return -1;
     }
 
     /** Returns the index of the first entry from {@code fromIndex} that {@code filter} accepts, or the entry count. */

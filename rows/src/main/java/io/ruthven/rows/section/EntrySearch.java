@@ -1,5 +1,7 @@
 package io.ruthven.rows.section;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import java.util.Arrays;
@@ -50,13 +52,15 @@ public final class EntrySearch {
                     || Arrays.binarySearch(hashes, hash) >= 0
                     || (includesNumericNames && PartIndex.isNumeric(hash));
         };
-        return new EntrySearch(
-                section,
-                (part, fromIndex) -> fromIndex > 0
-                                || coversId(part, sortedIds)
-                                || hasName(part.getIndex(), hashes, includesNumericNames)
-                        ? part.findIndex(fromIndex, isCandidate)
-                        : part.entryLengths.length);
+        int[] textHashes = Arrays.stream(hashes).filter(hash -> !PartIndex.isNumeric(hash)).toArray();
+        Set<EntryPart> namedParts = new HashSet<>();
+        return new EntrySearch(section, (part, fromIndex) -> {
+            PartIndex index = part.getIndex();
+            if (fromIndex == 0 && hasName(index, index.hasNumericName() ? hashes : textHashes, includesNumericNames)) {
+                namedParts.add(part);
+            }
+            return namedParts.contains(part) ? part.findIndex(fromIndex, isCandidate) : findId(part, fromIndex, sortedIds);
+        });
     }
 
     /** Returns a reader of exactly the next entry, or null after the last. */
@@ -71,9 +75,21 @@ public final class EntrySearch {
         return null;
     }
 
-    private static boolean coversId(EntryPart part, int[] sortedIds) {
-        int index = Arrays.binarySearch(sortedIds, part.firstId);
-        return index >= 0 || (~index < sortedIds.length && sortedIds[~index] <= part.lastId);
+    /** Returns the index of the first entry from {@code fromIndex} with one of {@code sortedIds}, or the entry count. */
+    private static int findId(EntryPart part, int fromIndex, int[] sortedIds) {
+        if (sortedIds.length > 0 && fromIndex < part.entryLengths.length) {
+            int searchResult = Arrays.binarySearch(
+                    sortedIds, fromIndex == 0 ? part.firstId : (int) part.openEntry(fromIndex).readVarLong());
+            for (int next = searchResult >= 0 ? searchResult : ~searchResult;
+                    next < sortedIds.length && sortedIds[next] <= part.lastId;
+                    next++) {
+                int index = part.searchId(sortedIds[next]);
+                if (index >= 0) {
+                    return index;
+                }
+            }
+        }
+        return part.entryLengths.length;
     }
 
     private static boolean hasName(PartIndex index, int[] hashes, boolean includesNumericNames) {

@@ -40,7 +40,7 @@ final class PartIndex {
     }
 
     boolean hasNameHash(int hash) {
-        return (hasNumericName || !isNumeric(hash)) && Arrays.binarySearch(nameHashes, hash) >= 0;
+        return Arrays.binarySearch(nameHashes, hash) >= 0;
     }
 
     /** Returns the index of the first entry from {@code fromIndex} with this hash, or the entry count. */

@@ -1,5 +1,6 @@
 package io.ruthven.server.read;
 
+import io.ruthven.protocol.wire.CheckedAnswers;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
@@ -72,7 +73,7 @@ public final class KeptReads {
             removeRead(read);
         }
         if (query.slices().isEmpty()) {
-            responder.respond(new Response.Answer(read.watermark, true, new byte[1]));
+            responder.respond(CheckedAnswers.createAnswer(read.watermark, new ByteWriter().writeVarLong(0)));
         } else {
             workers.execute(() -> read.sendPages(query, responder));
         }
@@ -175,7 +176,7 @@ public final class KeptReads {
                 page.encode(answer);
                 schedulePage(task);
             }
-            responder.respond(new Response.Answer(watermark, true, answer.toByteArray()));
+            responder.respond(CheckedAnswers.createAnswer(watermark, answer));
         }
 
         void close() {

@@ -1,5 +1,6 @@
 package io.ruthven.shard.read;
 
+import io.ruthven.protocol.wire.CheckedAnswers;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.slice.Slices;
 import io.ruthven.protocol.wire.ErrorCode;
@@ -61,6 +62,6 @@ final class AccountReads {
                 (key, balance, scales) -> RowEncoder.encodeRow(key, balance, scales, answer));
         return answer.getLength() == 0 && copy.findAccount(query.accountId()) == null
                 ? new Response.Failure(ErrorCode.NOT_FOUND, "account " + query.accountId() + " is not defined")
-                : new Response.Answer(watermark, true, answer.toByteArray());
+                : CheckedAnswers.createAnswer(watermark, answer);
     }
 }
