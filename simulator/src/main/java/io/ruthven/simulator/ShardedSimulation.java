@@ -97,12 +97,16 @@ public final class ShardedSimulation {
                         + (isDelivered ? " took " : " failed after ") + latency.toMillis() + " ms");
             }
             cluster.getTrace().countEvent(ShardCounter.CUT_WITHOUT_DOMAIN_VERIFIED);
+            setDomainIsolated(domain, false);
+            cluster.runFor(MAX_CUT_LATENCY);
+        }
+        for (String domain : domains) {
+            setDomainIsolated(domain, true);
             if (cluster.awaitResult(client.streamRows(new Query.Rows("", 0))).isEmpty()
                     || cluster.awaitResult(client.readPositions(1, 0, 0)).isEmpty()) {
                 throw new AssertionError("no progress: a read failed without " + domain);
             }
             setDomainIsolated(domain, false);
-            cluster.runFor(MAX_CUT_LATENCY);
         }
     }
 
