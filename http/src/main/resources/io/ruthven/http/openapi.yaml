@@ -214,12 +214,13 @@ paths:
       summary: Downloads the canonical cut file
       parameters:
         - {name: position, in: path, required: true, schema: {$ref: "#/components/schemas/Count"}}
+        - {name: slices, in: query, description: "One slice or a range, such as 0-63; by default all", schema: {type: string}}
         - $ref: "#/components/parameters/ClusterId"
         - $ref: "#/components/parameters/MinPosition"
         - $ref: "#/components/parameters/MinTerm"
       responses:
         "200":
-          description: The file. After a failure the connection closes before Content-Length bytes have arrived.
+          description: The file. After a failure the connection closes before the last byte or chunk.
           headers:
             Ruthven-History-Token: {description: "CLUSTER_ID:POSITION:TERM, at or after the cut", schema: {type: string}}
             ETag: {description: The quoted root checksum, schema: {type: string}}
@@ -423,4 +424,4 @@ components:
         request_id: {type: string}
         row_count: {$ref: "#/components/schemas/Count"}
         checksum: {type: string}
-        byte_count: {$ref: "#/components/schemas/Count"}
+        byte_count: {type: [integer, "null"], description: Null for a cut of format 2}

@@ -1,8 +1,8 @@
 package io.ruthven.simulator;
 
-import io.ruthven.protocol.wire.Query;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.protocol.slice.Slices;
+import io.ruthven.protocol.wire.Query;
 import io.ruthven.simulator.cluster.SimulatedClient;
 import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedShardServer;

@@ -119,7 +119,10 @@ public final class TextPrinter {
     private static String escapeControlCharacters(String text) {
         for (int index = 0; index < text.length(); index++) {
             if (Character.isISOControl(text.charAt(index))) {
-                return CONTROL_CHARACTER.matcher(text).replaceAll(match -> String.format("\\\\x%02x", (int) match.group().charAt(0)));
+                return CONTROL_CHARACTER
+                        .matcher(text)
+                        .replaceAll(match ->
+                                String.format("\\\\x%02x", (int) match.group().charAt(0)));
             }
         }
         return text;

@@ -191,7 +191,8 @@ public final class ClusterReader {
                 code,
                 code == ErrorCode.NOT_FOUND && selection instanceof Selection.Rows rows
                         ? "instrument " + rows.instrumentId() + " is not defined"
-                        : "the marker of the read is " + result.status().getLabel() + " (" + result.reason().getLabel() + "): "
+                        : "the marker of the read is " + result.status().getLabel() + " ("
+                                + result.reason().getLabel() + "): "
                                 + result.reason().getDescription());
     }
 }

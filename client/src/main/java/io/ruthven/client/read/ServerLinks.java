@@ -1,8 +1,8 @@
 package io.ruthven.client.read;
 
-import io.ruthven.protocol.wire.CheckedAnswers;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.wire.CheckedAnswers;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
@@ -100,7 +100,8 @@ final class ServerLinks {
         }
 
         private void finishCall(Response received) {
-            Response response = received instanceof Response.Answer answer ? CheckedAnswers.verifyAnswer(answer) : received;
+            Response response =
+                    received instanceof Response.Answer answer ? CheckedAnswers.verifyAnswer(answer) : received;
             isDone = true;
             fragments = null;
             link.overdueCount -= isOverdue ? 1 : 0;

@@ -1,12 +1,12 @@
 package io.ruthven.rows.section;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToIntBiFunction;
 import org.jspecify.annotations.Nullable;
@@ -52,14 +52,17 @@ public final class EntrySearch {
                     || Arrays.binarySearch(hashes, hash) >= 0
                     || (includesNumericNames && PartIndex.isNumeric(hash));
         };
-        int[] textHashes = Arrays.stream(hashes).filter(hash -> !PartIndex.isNumeric(hash)).toArray();
+        int[] textHashes =
+                Arrays.stream(hashes).filter(hash -> !PartIndex.isNumeric(hash)).toArray();
         Set<EntryPart> namedParts = new HashSet<>();
         return new EntrySearch(section, (part, fromIndex) -> {
             PartIndex index = part.getIndex();
             if (fromIndex == 0 && hasName(index, index.hasNumericName() ? hashes : textHashes, includesNumericNames)) {
                 namedParts.add(part);
             }
-            return namedParts.contains(part) ? part.findIndex(fromIndex, isCandidate) : findId(part, fromIndex, sortedIds);
+            return namedParts.contains(part)
+                    ? part.findIndex(fromIndex, isCandidate)
+                    : findId(part, fromIndex, sortedIds);
         });
     }
 
@@ -79,7 +82,10 @@ public final class EntrySearch {
     private static int findId(EntryPart part, int fromIndex, int[] sortedIds) {
         if (sortedIds.length > 0 && fromIndex < part.entryLengths.length) {
             int searchResult = Arrays.binarySearch(
-                    sortedIds, fromIndex == 0 ? part.firstId : (int) part.openEntry(fromIndex).readVarLong());
+                    sortedIds,
+                    fromIndex == 0
+                            ? part.firstId
+                            : (int) part.openEntry(fromIndex).readVarLong());
             for (int next = searchResult >= 0 ? searchResult : ~searchResult;
                     next < sortedIds.length && sortedIds[next] <= part.lastId;
                     next++) {

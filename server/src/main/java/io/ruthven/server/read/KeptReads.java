@@ -1,13 +1,12 @@
 package io.ruthven.server.read;
 
-import io.ruthven.protocol.wire.CheckedAnswers;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.wire.CheckedAnswers;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.ReadKey;
 import io.ruthven.protocol.wire.ReadPage;
 import io.ruthven.protocol.wire.Responder;
-import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.runtime.Clock;
 import java.util.Collection;

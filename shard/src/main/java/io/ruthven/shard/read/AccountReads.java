@@ -1,8 +1,8 @@
 package io.ruthven.shard.read;
 
-import io.ruthven.protocol.wire.CheckedAnswers;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.slice.Slices;
+import io.ruthven.protocol.wire.CheckedAnswers;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.Responder;
