@@ -62,7 +62,7 @@ public final class ReadStream<T> implements AutoCloseable {
         AtomicReference<CompletableFuture<List<T>>> nextBatch = new AtomicReference<>(readBatch());
         return Stream.generate(() -> {
                     // The next batch is decoded while the consumer processes this one.
-                    List<T> batch = awaitBatch(nextBatch.get());
+                    List<T> batch = awaitBatch(Objects.requireNonNull(nextBatch.get()));
                     if (!batch.isEmpty()) {
                         nextBatch.set(readBatch());
                     }
