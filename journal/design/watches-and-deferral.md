@@ -64,7 +64,8 @@ logs a **dependency** `(client, original's client)` before its commands, even if
 5. **Hold.** It admits a command only when each required scope has a watch **of that command's own** whose `RowValues` it has proposed. Only that connection waits.
 6. **Required scopes accumulate** until the command has its result, its client has left, or the term ends. Then it releases the command's watches.
 7. It proposes a new watch for any required scope that has none, as after `CommitAction`. It releases and replaces one that is unanswered after a timeout.
-8. It proposes `RowValues` after equal answers from **two different servers that name that watch's ID**. A copy answers with its values at the marker, if its digest matches there.
+8. It proposes `RowValues` after equal answers from **two different servers that name that watch's ID**. A copy answers with its values at the marker, if its digest matches there. The answer carries that digest, and the leader compares it
+   with its own: two copies can follow one faulty source, whose markers agree with its changes.
 9. It leaves a copy out only if, **when the frame is admitted**, the original has a result, or is admitted and its client is not marked. Otherwise it
    parses the frame again with its copies. So no `ResumeClient` lies between a skipped original and the dependency.
 10. A new leader admits nothing until its first entry has applied, and proposes no `ResumeClient` for earlier terms.

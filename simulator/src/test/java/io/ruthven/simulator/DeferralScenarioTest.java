@@ -59,7 +59,7 @@ class DeferralScenarioTest {
         scenario.commitFills(20);
         List<Command> commands = new ArrayList<>();
         IntStream.rangeClosed(1, 12).forEach(accountId -> commands.add(createOpening(accountId)));
-        commands.add(new Split(createBackOfficeId(), 1, 2, 1, "split"));
+        commands.add(new Split(createBackOfficeId(0), 1, 2, 1, "split"));
         commands.add(new UpdateAccount(new Account(1, "renamed", ""), Set.of(UpdateAccount.Field.NAME)));
 
         assertThat(awaitResults(submitCommands(scenario.client, commands))).allMatch(Result::isSuccess);
@@ -151,6 +151,24 @@ class DeferralScenarioTest {
         assertThat(cluster.awaitResult(scenario.client.createCut("cut"))).isPresent();
     }
 
+    /** The copies agree with each other and with the forged digests of their markers. */
+    @Test
+    void splitDoesNotReadRowsThatAreEquallyWrongInAllCopies() {
+        cluster.getShards()
+                .forEach(server -> server.getFeedInterceptor().setAlteration(Alteration.QUANTITY_AND_DIGEST));
+        scenario.commitFills(20);
+        CompletableFuture<Result> split =
+                scenario.client.submitCommand(new Split(createBackOfficeId(1), 1, 2, 1, "split"));
+        cluster.runFor(Duration.ofMillis(200));
+        assertThat(split).isNotDone();
+
+        cluster.getShards().forEach(server -> server.getFeedInterceptor().setAlteration(null));
+        cluster.getShards().forEach(SimulatedShardServer::restart);
+
+        assertThat(cluster.awaitResult(split).status()).isEqualTo(Status.APPLIED);
+        scenario.auditCluster();
+    }
+
     @Test
     void deferredCommandsApplyOnceAfterAnElection() {
         cluster.getShards().forEach(server -> server.getProcess().setPaused(true));
@@ -186,11 +204,11 @@ class DeferralScenarioTest {
     }
 
     private OpeningPosition createOpening(int accountId) {
-        return new OpeningPosition(createBackOfficeId(), accountId, 1, BigDecimal.TEN, BigDecimal.ONE, "opening");
+        return new OpeningPosition(createBackOfficeId(0), accountId, 1, BigDecimal.TEN, BigDecimal.ONE, "opening");
     }
 
-    private FillId createBackOfficeId() {
-        return FillId.ofBackOffice(tradeDate, "booking-" + idCount++);
+    private FillId createBackOfficeId(int dayOffset) {
+        return FillId.ofBackOffice(tradeDate.plusDays(dayOffset), "booking-" + idCount++);
     }
 
     private static List<CompletableFuture<Result>> submitCommands(

@@ -9,6 +9,8 @@ import io.ruthven.protocol.command.RowValues;
 import io.ruthven.protocol.command.WatchCommand;
 import io.ruthven.protocol.command.WatchRows;
 import io.ruthven.protocol.command.WatchTarget;
+import io.ruthven.protocol.feed.ChangeDigests;
+import io.ruthven.protocol.slice.RowDigest;
 import io.ruthven.state.booking.ReadPredictor;
 import io.ruthven.state.booking.context.MissingRowException;
 import io.ruthven.state.booking.context.RemoteRows;
@@ -17,9 +19,13 @@ import io.ruthven.state.catalog.RowCatalog;
 import io.ruthven.state.client.ClientCatalog;
 import io.ruthven.state.prepare.PreparedBatch;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the commands of watches, and defers a client whose command needs a missing row. The public methods serve the
@@ -32,6 +38,9 @@ public final class WatchRules {
     private final ReplicatedState state;
     private final LogState log;
     private final ClientCatalog clients;
+    /** The digests at the marker of each watch that this instance has added. No result depends on them. */
+    private final Map<Long, long[]> sliceDigestsByWatchId = new HashMap<>();
+
     private List<WatchTarget> missingTargets = List.of();
     private long missingPosition;
     private long lastWatchId;
@@ -58,6 +67,11 @@ public final class WatchRules {
         return lastWatchId;
     }
 
+    /** Returns by slice the expected {@link RowReport.Part#sliceDigest}, or null for a watch from a checkpoint. */
+    public long @Nullable [] findSliceDigests(long watchId) {
+        return sliceDigestsByWatchId.get(watchId);
+    }
+
     /** Returns what the command at {@code position} lacked if it is the last that deferred its client, and else nothing. */
     public List<WatchTarget> getMissingTargets(long position) {
         return position == missingPosition ? missingTargets : List.of();
@@ -73,6 +87,7 @@ public final class WatchRules {
         RemoteRows rows = state.getLedger().findRemoteRows();
         if (rows != null && term != log.getTermAt(log.getPosition() + 1)) {
             rows.getResidentRows().releaseAllWatches();
+            sliceDigestsByWatchId.clear();
             clients.getDeferred().resumeAllClients();
         }
     }
@@ -87,11 +102,13 @@ public final class WatchRules {
         if (command instanceof WatchRows scope) {
             lastWatchId = log.getPosition();
             rows.getResidentRows().addWatch(lastWatchId, scope);
+            sliceDigestsByWatchId.put(lastWatchId, computeSliceDigests());
             state.getRecorder().recordCommand(command, result, principal);
         } else if (command instanceof RowValues values) {
             rows.getResidentRows().loadValues(values);
         } else if (command instanceof ReleaseRows release) {
             rows.getResidentRows().releaseWatch(release.watchId());
+            sliceDigestsByWatchId.remove(release.watchId());
         } else if (command instanceof ResumeClient resumption) {
             clients.getDeferred().resumeClient(resumption.clientId());
         }
@@ -116,6 +133,17 @@ public final class WatchRules {
         missingPosition = log.getPosition();
         clients.deferClientAt(missingPosition);
         skipCommand(batch, index);
+    }
+
+    private long[] computeSliceDigests() {
+        long[] rowDigests = state.getCatalogs().getDigests().toArray();
+        ChangeDigests changeDigests =
+                Objects.requireNonNull(state.getCatalogs().findShards()).getChangeDigests();
+        int sliceCount = getCatalog().getSliceCount();
+        return IntStream.range(0, sliceCount)
+                .mapToLong(slice -> RowDigest.sumBuckets(rowDigests, slice, sliceCount)
+                        + changeDigests.getSliceDigest(slice, sliceCount))
+                .toArray();
     }
 
     private void skipCommand(PreparedBatch batch, int index) {

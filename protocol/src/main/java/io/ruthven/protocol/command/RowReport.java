@@ -18,8 +18,11 @@ public record RowReport(long watchId, int shardId, UUID incarnation, boolean isO
     /**
      * Up to {@link #MAX_ROW_COUNT} rows of one slice in key order. A slice has at least one part, and its accounts are in the
      * first. Equal copies yield equal parts.
+     *
+     * @param sliceDigest the sum of the row digest and the change digest of the copy, modulo 2^64
      */
-    public record Part(int slice, int partIndex, int partCount, List<RowValue> rows, List<Account> accounts) {
+    public record Part(
+            int slice, int partIndex, int partCount, long sliceDigest, List<RowValue> rows, List<Account> accounts) {
         public Part {
             Fields.checkRange("part index", partIndex, 0, partCount - 1L);
             rows = List.copyOf(rows);
@@ -27,7 +30,7 @@ public record RowReport(long watchId, int shardId, UUID incarnation, boolean isO
         }
 
         private void encode(ByteWriter writer) {
-            writer.writeByte(slice).writeByte(partIndex).writeByte(partCount);
+            writer.writeByte(slice).writeByte(partIndex).writeByte(partCount).writeLong(sliceDigest);
             writer.writeList(rows, RowValue::encode).writeList(accounts, Account::encode);
         }
 
@@ -36,6 +39,7 @@ public record RowReport(long watchId, int shardId, UUID incarnation, boolean isO
                     reader.readUnsignedByte(),
                     reader.readUnsignedByte(),
                     reader.readUnsignedByte(),
+                    reader.readLong(),
                     reader.readList(RowValue::decode),
                     reader.readList(Account::decode));
         }

@@ -127,6 +127,11 @@ public final class Slice implements ChangeSink {
                         summary.membershipDigest(), accounts.mergeChanges().getAccountDigest()));
     }
 
+    /** Does {@link SliceSnapshot#getChangeDigest} without a snapshot. */
+    public long getChangeDigest() {
+        return changeDigests == null ? 0 : changeDigests.getSliceDigest(0, 1);
+    }
+
     /** Returns the approximate memory of the current rows and accounts, without what only snapshots hold. */
     public long getByteCount() {
         return rows.getPageBytes() + accounts.getByteCount();

@@ -24,6 +24,7 @@ final class ReportCollector {
     private record PartKey(int slice, int partIndex) {}
 
     private final long watchId;
+    private final long[] sliceDigests;
     private final BitSet incompleteSlices = new BitSet();
     private final int[] confirmedPartCounts;
     /** The latest part of each shard server, by shard ID. */
@@ -33,21 +34,25 @@ final class ReportCollector {
     private final BitSet oversizedShardIds = new BitSet();
     private int rowCount;
 
-    ReportCollector(long watchId, WatchRows scope, int sliceCount) {
+    /** {@code sliceDigests} are the leader's own, because two copies may follow the same faulty source of the feed. */
+    ReportCollector(long watchId, WatchRows scope, long[] sliceDigests) {
+        int sliceCount = sliceDigests.length;
         this.watchId = watchId;
+        this.sliceDigests = sliceDigests;
         confirmedPartCounts = new int[sliceCount];
         IntStream.range(0, sliceCount)
                 .filter(slice -> scope.overlapsSlice(slice, sliceCount))
                 .forEach(incompleteSlices::set);
     }
 
-    /** Ignores the parts of slices that {@code map} does not assign to the sender. */
+    /** Ignores the parts of slices that {@code map} does not assign to the sender, and those with another digest. */
     void addReport(RowReport report, SliceMap map) {
         if (report.isOversized()) {
             oversizedShardIds.set(report.shardId());
         }
         for (Part part : report.parts()) {
             if (incompleteSlices.get(part.slice())
+                    && part.sliceDigest() == sliceDigests[part.slice()]
                     && map.getShardIds(part.slice()).contains(report.shardId())) {
                 addPart(report.shardId(), part);
             }

@@ -187,13 +187,14 @@ public final class WatchCoordinator {
                     .filter(proposed -> proposed.scope.targets().equals(applied.getTargets()))
                     .findFirst()
                     .orElse(null);
-            if (watch == null) {
+            long[] sliceDigests = applier.getState().getWatches().findSliceDigests(applied.getId());
+            if (watch == null || sliceDigests == null) {
                 unproposedCommands.add(new ReleaseRows(applied.getId()));
                 continue;
             }
             proposedWatches.remove(watch);
             watch.id = applied.getId();
-            watch.collector = new ReportCollector(watch.id, watch.scope, catalog.getSliceCount());
+            watch.collector = new ReportCollector(watch.id, watch.scope, sliceDigests);
             watchesById.put(watch.id, watch);
         }
         lastAdoptedId = applier.getState().getPosition();

@@ -20,7 +20,7 @@ class ReportCollectorTest {
     private static final SliceMap MAP = new SliceMap(List.of(List.of(4, 5, 6), List.of(5, 6, 7)));
 
     private final ReportCollector collector =
-            new ReportCollector(9, new WatchRows(List.of(WatchTarget.ofInstrument(1))), 2);
+            new ReportCollector(9, new WatchRows(List.of(WatchTarget.ofInstrument(1))), new long[] {70, 71});
 
     @Test
     void everyPartNeedsEqualValuesFromTwoAssignedServers() {
@@ -39,6 +39,15 @@ class ReportCollectorTest {
                 .containsExactly(
                         new RowValues(9, Progress.PENDING, first.rows(), List.of()),
                         new RowValues(9, Progress.LOADED, second.rows(), List.of()));
+    }
+
+    @Test
+    void equalPartsWithAnotherDigestThanTheLeadersCountForNothing() {
+        for (int shardId : List.of(5, 6)) {
+            addReport(shardId, createPart(0, 0, 1, 1), new Part(1, 0, 1, 70, List.of(), List.of()));
+        }
+
+        assertThat(collector.getProgress()).isEqualTo(Progress.PENDING);
     }
 
     @Test
@@ -72,6 +81,6 @@ class ReportCollectorTest {
         List<RowValue> rows = IntStream.range(0, rowCount)
                 .mapToObj(row -> new RowValue(RowKey.pack(partIndex * RowReport.MAX_ROW_COUNT + row, 1), 1, 0, 0, 1, 1))
                 .toList();
-        return new Part(slice, partIndex, partCount, rows, List.of());
+        return new Part(slice, partIndex, partCount, 70 + slice, rows, List.of());
     }
 }

@@ -28,6 +28,8 @@ final class WatchValues {
         final NavigableMap<Integer, Account> accounts = new TreeMap<>();
         final List<WatchTarget> scannedTargets = new ArrayList<>();
 
+        long digest;
+
         @Nullable
         SliceSnapshot snapshot;
 
@@ -63,6 +65,7 @@ final class WatchValues {
         scope.targets().stream()
                 .filter(target -> target.overlapsSlice(slice, sliceCount))
                 .forEach(target -> readTarget(target, copy, values));
+        values.digest = copy.getSummary().rowDigest() + copy.getChangeDigest();
         values.snapshot = values.scannedTargets.isEmpty() ? null : copy.takeSnapshot();
         valuesBySlice.put(slice, values);
     }
@@ -143,6 +146,7 @@ final class WatchValues {
                         slice,
                         index,
                         partCount,
+                        values.digest,
                         rows.subList(index * partRowCount, Math.min(rows.size(), (index + 1) * partRowCount)),
                         index == 0 ? List.copyOf(values.accounts.values()) : List.of()))
                 .toList();
