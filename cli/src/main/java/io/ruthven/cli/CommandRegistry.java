@@ -35,6 +35,7 @@ final class CommandRegistry {
             Map.entry("restore", "backup.RestoreCommand"),
             Map.entry("risk", "risk.RiskCommand"),
             Map.entry("server", "cluster.ServerCommand"),
+            Map.entry("shard", "cluster.ShardCommand"),
             Map.entry("source", "eod.SourceCommand"),
             Map.entry("status", "cluster.StatusCommand"),
             Map.entry("transfer-leadership", "cluster.TransferLeadershipCommand"),

@@ -46,6 +46,7 @@ import io.ruthven.server.sequencer.context.ReplicaActivity;
 import io.ruthven.server.sequencer.context.SequencerEnvironment;
 import io.ruthven.server.sequencer.health.ClockStatus;
 import io.ruthven.server.sequencer.health.ResourcePressure;
+import io.ruthven.server.sequencer.placement.ShardMonitor;
 import io.ruthven.server.sequencer.query.CutLookup;
 import io.ruthven.server.sequencer.query.QueryService;
 import io.ruthven.server.sequencer.query.RowScanner;
@@ -158,6 +159,7 @@ public final class Sequencer {
                 proposals,
                 settings.sequencer(),
                 environment.getShardTopology(),
+                new ShardMonitor(environment),
                 platform);
         audit = new ChecksumAudit(raft, applier, environment.loop(), store::confirmCheckpoint);
         Executor queryWorkers = platform.startWorkerPool("query", 2);

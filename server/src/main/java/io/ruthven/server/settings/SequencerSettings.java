@@ -12,6 +12,7 @@ package io.ruthven.server.settings;
  * @param maxPreparedBytes the heap for the parsed, unanswered commands of one session loop
  * @param hasFewCores whether CPU contention extends the election timeout; with more cores, peak load alone causes it
  * @param overflowAllowance the {@link StartSharding#allowance} of a new sharded cluster; only simulations lower it
+ * @param shardTimeoutNs the silence after which the leader replaces the copies of a shard server
  */
 public record SequencerSettings(
         long pipelineIntervalNs,
@@ -21,7 +22,8 @@ public record SequencerSettings(
         int prepareBatchBytes,
         long maxPreparedBytes,
         boolean hasFewCores,
-        long overflowAllowance) {
+        long overflowAllowance,
+        long shardTimeoutNs) {
     SequencerSettings withOverflowAllowance(long allowance) {
         return new SequencerSettings(
                 pipelineIntervalNs,
@@ -31,6 +33,7 @@ public record SequencerSettings(
                 prepareBatchBytes,
                 maxPreparedBytes,
                 hasFewCores,
-                allowance);
+                allowance,
+                shardTimeoutNs);
     }
 }

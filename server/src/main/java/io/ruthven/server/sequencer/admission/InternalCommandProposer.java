@@ -13,6 +13,7 @@ import io.ruthven.runtime.Clock;
 import io.ruthven.runtime.Platform;
 import io.ruthven.server.sequencer.apply.Applier;
 import io.ruthven.server.sequencer.apply.EntryPayload;
+import io.ruthven.server.sequencer.placement.ShardMonitor;
 import io.ruthven.server.settings.SequencerSettings;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.catalog.ShardCatalog;
@@ -22,7 +23,7 @@ import java.util.Objects;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** Proposes the commands that no client sends: the genesis with the first slice map, a new version, a checkpoint whenever one is due, and resends. */
+/** Proposes the commands that no client sends: the genesis with the first slice map, its changes, a new version, a checkpoint whenever one is due, and resends. */
 public final class InternalCommandProposer {
     /** Limits the commands for a source whose duplicates alternate between dates. */
     private static final long RESEND_INTERVAL_NS = 100_000_000;
@@ -33,6 +34,7 @@ public final class InternalCommandProposer {
     private final Proposals proposals;
     private final CheckpointSchedule schedule;
     private final SliceCheckpointSchedule sliceSchedule;
+    private final ShardMonitor shardMonitor;
     private final ShardTopology topology;
     private final long overflowAllowance;
     private final Clock clock;
@@ -50,7 +52,9 @@ public final class InternalCommandProposer {
             Proposals proposals,
             SequencerSettings settings,
             ShardTopology topology,
+            ShardMonitor shardMonitor,
             Platform platform) {
+        this.shardMonitor = shardMonitor;
         this.topology = topology;
         overflowAllowance = settings.overflowAllowance();
         this.raft = raft;
@@ -106,6 +110,11 @@ public final class InternalCommandProposer {
                 && proposals.getResends().hasUnpolledResends()
                 && clock.getMonotonicNs() - nextResendNs >= 0) {
             proposeResends();
+        } else {
+            List<Command> placement = shardMonitor.pollCommands(applier.getState(), raft.getTerm());
+            if (!placement.isEmpty()) {
+                proposeCommands(placement.toArray(Command[]::new));
+            }
         }
     }
 
