@@ -56,6 +56,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -380,10 +381,21 @@ public final class StateMachine {
     }
 
     public LedgerSummary getSummary() {
+        return getSummary(state.getLedger().getSourceStatistics());
+    }
+
+    /** Returns a summary that has only the statistics of {@code sources}, in no particular order. */
+    public LedgerSummary getSummary(IntStream sources) {
+        return getSummary(sources.boxed()
+                .flatMap(source -> state.getLedger().listSourceStatistics(source).stream())
+                .toList());
+    }
+
+    private LedgerSummary getSummary(List<SourceStatistics> statistics) {
         return new LedgerSummary(
                 getPosition(),
                 LocalDate.ofEpochDay(catalogs.getClosedDates().firstOpenEpochDay()),
-                state.getLedger().getSourceStatistics(),
+                statistics,
                 getPendingAmendments().size(),
                 catalogs.getCuts().getRetentionSeconds(),
                 catalogs.getMarks().getVersionNames(),

@@ -10,13 +10,13 @@ import java.util.function.LongSupplier;
  * the state's size. See journal/design/concurrent-collector.md.
  */
 final class CollectionTrigger {
-    static final long MAX_GARBAGE_BYTES = 512 << 20;
+    static final long MIN_GARBAGE_BYTES = 512 << 20;
     private static final long INTERVAL_NS = 100_000_000;
 
     private final LongSupplier usedBytes;
     private final LongSupplier slabBytes;
     private final Runnable collector;
-    private final long garbageLimitBytes;
+    private final long maxHeapBytes;
     private volatile Sample lastCollection;
 
     private record Sample(long usedBytes, long slabBytes) {}
@@ -26,7 +26,7 @@ final class CollectionTrigger {
         this.usedBytes = usedBytes;
         this.slabBytes = slabBytes;
         this.collector = collector;
-        this.garbageLimitBytes = Math.min(MAX_GARBAGE_BYTES, maxHeapBytes / 8);
+        this.maxHeapBytes = maxHeapBytes;
         this.lastCollection = new Sample(usedBytes.getAsLong(), slabBytes.getAsLong());
     }
 
@@ -44,7 +44,9 @@ final class CollectionTrigger {
         return Math.min(usedBytes.getAsLong(), last.usedBytes + slabBytes.getAsLong() - last.slabBytes);
     }
 
+    /** A cycle's cost grows with the retained bytes, so the garbage that starts one does too. */
     void collectIfDue() {
+        long garbageLimitBytes = Math.min(maxHeapBytes / 8, Math.max(MIN_GARBAGE_BYTES, lastCollection.usedBytes / 3));
         long growthBytes = usedBytes.getAsLong() - lastCollection.usedBytes;
         if (growthBytes >= garbageLimitBytes) {
             collector.run();

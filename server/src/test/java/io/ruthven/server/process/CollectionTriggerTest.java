@@ -1,6 +1,6 @@
 package io.ruthven.server.process;
 
-import static io.ruthven.server.process.CollectionTrigger.MAX_GARBAGE_BYTES;
+import static io.ruthven.server.process.CollectionTrigger.MIN_GARBAGE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -14,7 +14,7 @@ class CollectionTriggerTest {
 
     @Test
     void collectsOnceTheHeapHasGrownByTheLimit() {
-        garbageBytes = MAX_GARBAGE_BYTES - 1;
+        garbageBytes = MIN_GARBAGE_BYTES - 1;
         trigger.collectIfDue();
         assertThat(garbageBytes).isPositive();
 
@@ -22,6 +22,19 @@ class CollectionTriggerTest {
         trigger.collectIfDue();
         assertThat(garbageBytes).isZero();
         assertThat(trigger.estimateRetainedBytes()).isEqualTo(1001);
+    }
+
+    @Test
+    void allowsALargeStateAThirdOfItsSizeAsGarbage() {
+        objectBytes = 6L << 30;
+        trigger.collectIfDue();
+        garbageBytes = (2L << 30) - 1;
+        trigger.collectIfDue();
+        assertThat(garbageBytes).isPositive();
+
+        garbageBytes++;
+        trigger.collectIfDue();
+        assertThat(garbageBytes).isZero();
     }
 
     @Test

@@ -337,6 +337,10 @@ public final class Ledger {
         return context.counters().getStatistics();
     }
 
+    public List<SourceStatistics> listSourceStatistics(int source) {
+        return context.counters().listStatistics(source);
+    }
+
     /** After a reset of log time, keeps a source's last fill from lying in the future, which would hide its silence. */
     public void limitSourceTimestamps(long maxMicros) {
         context.counters().limitTimestamps(maxMicros);

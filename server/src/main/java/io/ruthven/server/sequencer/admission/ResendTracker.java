@@ -11,6 +11,8 @@ import io.ruthven.protocol.command.Status;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.prepare.PreparedBatch;
 import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -21,6 +23,7 @@ import java.util.stream.Collectors;
 /** Remembers the last duplicate of each trade date and source, so that an end of day sees a source that is resending. */
 public final class ResendTracker {
     private static final long NO_KEY = -1;
+    private static final long SOURCE_MASK = 0xFFFF;
 
     private static final class Entry {
         long position;
@@ -32,8 +35,8 @@ public final class ResendTracker {
     /** The key is the epoch day above the source. */
     private final NavigableMap<Long, Entry> entries = new TreeMap<>();
 
+    private final BitSet unpolledSources = new BitSet();
     private long resendCount;
-    private long polledResendCount;
     private long term;
     private long timestampMicros;
 
@@ -66,6 +69,7 @@ public final class ResendTracker {
             lastKey = key;
             lastEntry = entries.computeIfAbsent(key, unused -> new Entry());
         }
+        unpolledSources.set(source);
         lastEntry.position = position;
         lastEntry.timestampMicros = timestampMicros;
         lastEntry.term = term;
@@ -76,32 +80,51 @@ public final class ResendTracker {
     public List<Resend> listResends(LocalDate firstOpenDate) {
         entries.headMap(firstOpenDate.toEpochDay() << Short.SIZE).clear();
         return entries.entrySet().stream()
-                .map(entry -> new Resend(
-                        LocalDate.ofEpochDay(entry.getKey() >>> Short.SIZE),
-                        Short.toUnsignedInt(entry.getKey().shortValue()),
-                        entry.getValue().position,
-                        entry.getValue().timestampMicros,
-                        entry.getValue().term,
-                        entry.getValue().sequenceNumber))
+                .map(entry -> createResend(entry.getKey(), entry.getValue()))
                 .toList();
     }
 
-    boolean hasUnpolledResends() {
-        return resendCount > polledResendCount;
+    private List<Resend> listUnpolledResends(LocalDate firstOpenDate) {
+        entries.headMap(firstOpenDate.toEpochDay() << Short.SIZE).clear();
+        List<Resend> resends = new ArrayList<>();
+        for (Long first = entries.ceilingKey(0L); first != null; first = entries.higherKey(first | SOURCE_MASK)) {
+            long dateKey = first & ~SOURCE_MASK;
+            unpolledSources.stream().forEach(source -> {
+                Entry entry = entries.get(dateKey | source);
+                if (entry != null) {
+                    resends.add(createResend(dateKey | source, entry));
+                }
+            });
+        }
+        return resends;
     }
 
-    /** Returns the duplicates that {@code state} lacks, for each source of which one has another date than its last activity there. */
+    private static Resend createResend(long key, Entry entry) {
+        return new Resend(
+                LocalDate.ofEpochDay(key >>> Short.SIZE),
+                (int) (key & SOURCE_MASK),
+                entry.position,
+                entry.timestampMicros,
+                entry.term,
+                entry.sequenceNumber);
+    }
+
+    boolean hasUnpolledResends() {
+        return !unpolledSources.isEmpty();
+    }
+
+    /** Returns the duplicates that {@code state} lacks, for each source of which one has another date than its last activity there. Examines only the sources with a duplicate since the last call. */
     List<Resend> pollDateChanges(StateMachine state) {
-        polledResendCount = resendCount;
-        LedgerSummary summary = state.getSummary();
+        LedgerSummary summary = state.getSummary(unpolledSources.stream());
         List<SourceActivity> logged =
                 SourceActivity.listActivities(summary, state.getSources().getResends());
         Map<Integer, List<SourceActivity>> loggedBySource =
                 logged.stream().collect(Collectors.groupingBy(SourceActivity::source));
-        List<Resend> unlogged = listResends(summary.firstOpenDate()).stream()
+        List<Resend> unlogged = listUnpolledResends(summary.firstOpenDate()).stream()
                 .filter(resend -> resend.source() != FillId.BACK_OFFICE_SOURCE
                         && followsItsDate(resend, loggedBySource.getOrDefault(resend.source(), List.of())))
                 .toList();
+        unpolledSources.clear();
         Map<Integer, SourceActivity> latest = SourceActivity.selectLatestBySource(logged);
         Set<Integer> changedSources = unlogged.stream()
                 .filter(resend -> !latest.getOrDefault(resend.source(), SourceActivity.of(resend))

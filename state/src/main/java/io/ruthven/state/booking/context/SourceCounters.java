@@ -11,12 +11,14 @@ import io.ruthven.state.prepare.FillList;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Accumulates {@link SourceStatistics} without allocation per fill. */
 public final class SourceCounters {
@@ -28,9 +30,8 @@ public final class SourceCounters {
     /** Maps (epoch day, source) to an index of {@code counters}. */
     private KeyIndexer indexes;
 
-    // The latest lookup. The fills of a run mostly have one date and source.
-    private int lastKey;
-    private int lastIndex = KeyIndexer.NO_INDEX;
+    /** The counter that each source has used last. A source mostly books one date. */
+    private @Nullable Counter[] latestCounters = new Counter[0];
 
     private static final class Counter {
         final int epochDay;
@@ -142,6 +143,13 @@ public final class SourceCounters {
                 .toList();
     }
 
+    /** Returns the statistics of one source, in no particular order. */
+    public List<SourceStatistics> listStatistics(int source) {
+        return getEpochDays(source).stream()
+                .map(epochDay -> getStatistics(epochDay, source))
+                .toList();
+    }
+
     /** Requires that {@code source} has a booking on that open date. */
     public SourceStatistics getStatistics(int epochDay, int source) {
         return counters.get(indexes.findIndex(packKey(epochDay, source))).toStatistics();
@@ -157,7 +165,7 @@ public final class SourceCounters {
                 .toList();
         counters.clear();
         epochDaysBySource.clear();
-        lastIndex = KeyIndexer.NO_INDEX;
+        latestCounters = new Counter[0];
         indexes = new KeyIndexer(hashSeed);
         remaining.forEach(this::addCounter);
     }
@@ -172,14 +180,18 @@ public final class SourceCounters {
     }
 
     private Counter getCounter(int epochDay, int source, long position) {
-        int key = packKey(epochDay, source);
-        if (lastIndex == KeyIndexer.NO_INDEX || key != lastKey) {
-            lastKey = key;
-            lastIndex = indexes.findIndex(key);
+        if (source >= latestCounters.length) {
+            latestCounters = Arrays.copyOf(latestCounters, 2 * source + 1);
         }
-        return lastIndex == KeyIndexer.NO_INDEX
-                ? addCounter(new Counter(epochDay, source, position))
-                : counters.get(lastIndex);
+        Counter counter = latestCounters[source];
+        if (counter == null || counter.epochDay != epochDay) {
+            int index = indexes.findIndex(packKey(epochDay, source));
+            counter = index == KeyIndexer.NO_INDEX
+                    ? addCounter(new Counter(epochDay, source, position))
+                    : counters.get(index);
+            latestCounters[source] = counter;
+        }
+        return counter;
     }
 
     private Counter addCounter(Counter counter) {
