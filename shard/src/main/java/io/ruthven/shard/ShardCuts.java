@@ -1,5 +1,6 @@
 package io.ruthven.shard;
 
+import io.ruthven.rows.cut.SliceWarmUp;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.Slabs;
 import io.ruthven.protocol.command.RegisterShard;
@@ -47,6 +48,7 @@ final class ShardCuts {
         renderWorkers = platform.startLowPriorityPool("render", settings.renderThreadCount());
         pool = new PartPool(settings.maxKeptCutBytes());
         renderer = new PieceRenderer(renderWorkers, settings.renderThreadCount(), pool, platform::yieldCore);
+        platform.startWarmUp("render-warm-up", SliceWarmUp::warmUp);
         reportContext = new CutReporter.Context(loop, client::submit, registration, diverged);
         audit = new RootAudit(client, registration.shardId(), diverged);
     }

@@ -1,5 +1,6 @@
 package io.ruthven.shard;
 
+import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
@@ -50,6 +51,7 @@ public final class ShardServer {
     private final RuthvenClient client;
     private final RegisterShard identity;
     private final Registration registration;
+    private final PartRelay relay;
     private final PieceService pieces = new PieceService(this::findPiece);
     private final Queue<RequestLoop> bulkLoops = new ArrayDeque<>();
 
@@ -79,6 +81,7 @@ public final class ShardServer {
         identity = new RegisterShard(shardId, failureDomain, incarnation, 0);
         loop = platform.startEventLoop("feed", 0);
         client = new RuthvenClient(platform, loop, config, ClientSettings.DEFAULT.withTimeout(REQUEST_TIMEOUT));
+        relay = new PartRelay(client, shardId);
         registration = new Registration(client, identity, directory, this::startService);
         for (int index = 0; index < settings.bulkLoopCount(); index++) {
             bulkLoops.add(new RequestLoop(platform.startBulkEventLoop("bulk-" + index), platform.getClock()));
@@ -190,7 +193,9 @@ public final class ShardServer {
 
         @Override
         protected void routeRequest(Request request, Responder responder) {
-            if (request instanceof Request.GetPiecePart part) {
+            if (request instanceof Request.GetPiecePart part && part.pieceIndex() < CutRoot.FIRST_SLICE_PIECE) {
+ relay.relayPart(part, responder);
+ } else if (request instanceof Request.GetPiecePart part) {
                 pieces.getPart(part, responder);
             } else if (request instanceof Request.GetPieceLayout layout) {
                 pieces.getLayout(layout, responder);

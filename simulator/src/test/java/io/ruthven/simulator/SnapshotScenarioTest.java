@@ -1,5 +1,11 @@
 package io.ruthven.simulator;
 
+import java.util.ArrayList;
+import io.ruthven.protocol.cut.CutPiece;
+import io.ruthven.protocol.cut.CutRoot;
+import io.ruthven.protocol.wire.Frame;
+import io.ruthven.protocol.wire.Request;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -123,6 +129,36 @@ class SnapshotScenarioTest {
         assertThat(worker.book.readPositions(1000).value())
                 .containsExactly(new PositionRow(1000, 1000, BigDecimal.ONE, new BigDecimal("-12.5")));
         assertThat(worker.reloadPositions).isEmpty();
+    }
+
+    @Test
+    void votersSendChangedReferenceDataOnlyToShardServersAndUnchangedDataToNobody() {
+        List<CheckedBook> workers = List.of(worker, new CheckedBook(cluster, allSlices, ClientSettings.DEFAULT));
+        int partCount = 6;
+        IntStream.iterate(1000, id -> id + 1)
+                .filter(CutPiece::endsPart)
+                .limit(partCount)
+                .forEach(id -> scenario.submitCommand(new PutInstrument(new Instrument(id, "S" + id, BigDecimal.ONE))));
+        List<String> requesterHosts = new ArrayList<>();
+        cluster.getReplicas().forEach(voter -> cluster.getNetwork().setHostInterceptor(voter.getHost(), (frame, socket) -> {
+            if (frame.senderThread().startsWith("cut") && frame.index() >= 2
+                    && Frame.decode(frame.bytes(), 0, frame.bytes().length).message() instanceof Request.GetPiecePart part
+                    && part.pieceIndex() == CutRoot.REFERENCE_PIECE) {
+                requesterHosts.add(frame.senderHost());
+            }
+            socket.accept(frame.bytes());
+        }));
+
+        workers.forEach(each -> cluster.awaitResult(each.takeSnapshot("changed")));
+        if (cluster.isSharded()) {
+            assertThat(requesterHosts)
+                    .hasSizeBetween(partCount, partCount + 1)
+                    .isSubsetOf(cluster.getShards().stream().map(SimulatedShardServer::getHost).toList());
+        }
+        requesterHosts.clear();
+        cluster.awaitResult(worker.takeSnapshot("unchanged"));
+        cluster.awaitResult(worker.takeCut("unchanged"));
+        assertThat(requesterHosts).isEmpty();
     }
 
     @ParameterizedTest

@@ -1,5 +1,6 @@
 package io.ruthven.client.snapshot;
 
+import io.ruthven.rows.cut.SliceWarmUp;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.cut.AgreedSummary;
 import io.ruthven.client.cut.PieceClient;
@@ -50,6 +51,7 @@ public final class ViewVerifier {
         this.slices = slices;
         this.views = views;
         this.observer = observer;
+        client.getPlatform().startWarmUp("render-warm-up", SliceWarmUp::warmUp);
         renderer = new PieceRenderer(executor, RENDER_PARALLELISM, pool, () -> {});
     }
 
