@@ -1,6 +1,5 @@
 package io.ruthven.shard;
 
-import io.ruthven.rows.cut.SliceWarmUp;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.Slabs;
 import io.ruthven.protocol.command.RegisterShard;
@@ -10,6 +9,7 @@ import io.ruthven.protocol.slice.SliceSummary;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.rows.cut.PieceRenderer;
 import io.ruthven.rows.cut.RenderedPiece;
+import io.ruthven.rows.cut.SliceWarmUp;
 import io.ruthven.rows.slice.SliceSnapshot;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;

@@ -1,10 +1,10 @@
 package io.ruthven.shard;
 
-import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.protocol.command.RegisterShard;
+import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.handshake.Purpose;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.ReplicaStatus;
@@ -194,8 +194,8 @@ public final class ShardServer {
         @Override
         protected void routeRequest(Request request, Responder responder) {
             if (request instanceof Request.GetPiecePart part && part.pieceIndex() < CutRoot.FIRST_SLICE_PIECE) {
- relay.relayPart(part, responder);
- } else if (request instanceof Request.GetPiecePart part) {
+                relay.relayPart(part, responder);
+            } else if (request instanceof Request.GetPiecePart part) {
                 pieces.getPart(part, responder);
             } else if (request instanceof Request.GetPieceLayout layout) {
                 pieces.getLayout(layout, responder);

@@ -1,11 +1,5 @@
 package io.ruthven.simulator;
 
-import java.util.ArrayList;
-import io.ruthven.protocol.cut.CutPiece;
-import io.ruthven.protocol.cut.CutRoot;
-import io.ruthven.protocol.wire.Frame;
-import io.ruthven.protocol.wire.Request;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,12 +15,16 @@ import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutPiece;
+import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.cut.RowCursor;
 import io.ruthven.protocol.cut.SnapshotCoverage;
 import io.ruthven.protocol.cut.SnapshotReceipt;
 import io.ruthven.protocol.slice.SliceRange;
+import io.ruthven.protocol.wire.Frame;
 import io.ruthven.protocol.wire.PositionRow;
+import io.ruthven.protocol.wire.Request;
 import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedShardServer;
 import java.lang.reflect.Field;
@@ -34,6 +32,7 @@ import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -140,20 +139,26 @@ class SnapshotScenarioTest {
                 .limit(partCount)
                 .forEach(id -> scenario.submitCommand(new PutInstrument(new Instrument(id, "S" + id, BigDecimal.ONE))));
         List<String> requesterHosts = new ArrayList<>();
-        cluster.getReplicas().forEach(voter -> cluster.getNetwork().setHostInterceptor(voter.getHost(), (frame, socket) -> {
-            if (frame.senderThread().startsWith("cut") && frame.index() >= 2
-                    && Frame.decode(frame.bytes(), 0, frame.bytes().length).message() instanceof Request.GetPiecePart part
-                    && part.pieceIndex() == CutRoot.REFERENCE_PIECE) {
-                requesterHosts.add(frame.senderHost());
-            }
-            socket.accept(frame.bytes());
-        }));
+        cluster.getReplicas()
+                .forEach(voter -> cluster.getNetwork().setHostInterceptor(voter.getHost(), (frame, socket) -> {
+                    if (frame.senderThread().startsWith("cut")
+                            && frame.index() >= 2
+                            && Frame.decode(frame.bytes(), 0, frame.bytes().length)
+                                            .message()
+                                    instanceof Request.GetPiecePart part
+                            && part.pieceIndex() == CutRoot.REFERENCE_PIECE) {
+                        requesterHosts.add(frame.senderHost());
+                    }
+                    socket.accept(frame.bytes());
+                }));
 
         workers.forEach(each -> cluster.awaitResult(each.takeSnapshot("changed")));
         if (cluster.isSharded()) {
             assertThat(requesterHosts)
                     .hasSizeBetween(partCount, partCount + 1)
-                    .isSubsetOf(cluster.getShards().stream().map(SimulatedShardServer::getHost).toList());
+                    .isSubsetOf(cluster.getShards().stream()
+                            .map(SimulatedShardServer::getHost)
+                            .toList());
         }
         requesterHosts.clear();
         cluster.awaitResult(worker.takeSnapshot("unchanged"));

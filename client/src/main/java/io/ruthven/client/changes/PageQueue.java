@@ -46,7 +46,8 @@ final class PageQueue implements FeedListener, AutoCloseable {
                 new Watermark(afterPosition, 0),
                 sliceCount,
                 IntStream.rangeClosed(slices.first(), slices.last()).boxed().toList(),
-                true);
+                // With all changes in one book, a backlog of 20 ms would delay its snapshots.
+                sliceCount > 1);
         subscription = FeedSubscription.start(
                 client, client.getBulkConnector().getLoops(1).get(0), request, slices.first(), this);
     }

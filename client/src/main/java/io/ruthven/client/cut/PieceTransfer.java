@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Parts of the voters' pieces come through {@link RelayStripes} in the first generation, unless few are missing.
  */
 final class PieceTransfer {
-    /** A voter itself sends this many parts, such as the header or those of a few new instruments. */
-    private static final int MAX_DIRECT_PART_COUNT = 2;
+    /** A voter itself sends this many parts, such as one of each section, or those of a few new instruments. */
+    private static final int MAX_DIRECT_PART_COUNT = 4;
 
     private final int pieceIndex;
     private final SourceSet sources;

@@ -1,6 +1,5 @@
 package io.ruthven.client.snapshot;
 
-import io.ruthven.rows.cut.SliceWarmUp;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.cut.AgreedSummary;
 import io.ruthven.client.cut.PieceClient;
@@ -13,6 +12,7 @@ import io.ruthven.protocol.cut.PartPool;
 import io.ruthven.protocol.cut.SnapshotReceipt;
 import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.rows.cut.PieceRenderer;
+import io.ruthven.rows.cut.SliceWarmUp;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

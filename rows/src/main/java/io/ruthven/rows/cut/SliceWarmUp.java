@@ -1,13 +1,13 @@
 package io.ruthven.rows.cut;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.ruthven.rows.position.PagePool;
-import io.ruthven.protocol.cut.PartPool;
-import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.Sha256;
 import io.ruthven.protocol.Slabs;
-import io.ruthven.rows.slice.Slice;
+import io.ruthven.protocol.cut.PartPool;
+import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.slice.Slices;
+import io.ruthven.rows.position.PagePool;
+import io.ruthven.rows.slice.Slice;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Makes the JVM compile the render of slices before the first cut; see journal/design/clearing-downloads.md. */
 public final class SliceWarmUp {

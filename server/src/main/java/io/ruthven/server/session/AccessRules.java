@@ -8,6 +8,7 @@ import io.ruthven.protocol.command.CommandType.Category;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.InvalidCommandException;
 import io.ruthven.protocol.command.SourceStatistics;
+import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
@@ -42,9 +43,11 @@ public final class AccessRules {
                 || request instanceof Request.GetCutSummary) {
             return mayReadRows(role);
         }
-        if (request instanceof Request.SubscribeToFeed
-                || request instanceof Request.GetCutRoot
-                || request instanceof Request.GetPiecePart) {
+        if (request instanceof Request.GetPiecePart part) {
+            // A shard server relays the header and the reference data.
+            return mayReadRows(role) || (role == Role.SHARD && part.pieceIndex() < CutRoot.FIRST_SLICE_PIECE);
+        }
+        if (request instanceof Request.SubscribeToFeed || request instanceof Request.GetCutRoot) {
             return mayReadRows(role) || role == Role.SHARD;
         }
         if (request instanceof Request.SubscribeToLog
