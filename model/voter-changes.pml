@@ -1,5 +1,5 @@
 /*
- * Changes of the voter list: rules V1 to V10 of journal/design/voter-changes.md. recovery.pml includes this file if
+ * Changes of the voter list: rules V1 to V10 of docs/voters.md. recovery.pml includes this file if
  * INITIAL_VOTERS is defined. The replicas from INITIAL_VOTERS to VOTERS - 1 start as learners.
  *
  * Replica 0 starts as the leader of term 1, whose first entry is committed and in every checkpoint. A voter list is a

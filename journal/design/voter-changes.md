@@ -1,6 +1,6 @@
 # Changing the voters
 
-Status: modelled, not implemented. `model/voter-changes.pml` refers to the rules below as V1 to V10. "Rule N" is a rule of
+Status: implemented; `voter-changes-in-java.md` has the decisions that the model left open. `model/voter-changes.pml` refers to the rules below as V1 to V10. "Rule N" is a rule of
 `docs/recovery.md`.
 
 ## Problem

@@ -26,6 +26,7 @@ final class CommandRegistry {
             Map.entry("init", "security.InitCommand"),
             Map.entry("kafka", "kafka.KafkaCommand"),
             Map.entry("learner", "cluster.LearnerCommand"),
+            Map.entry("voter", "cluster.VoterCommand"),
             Map.entry("load", "load.LoadCommand"),
             Map.entry("local", "local.LocalCommand"),
             Map.entry("pending", "query.PendingCommand"),

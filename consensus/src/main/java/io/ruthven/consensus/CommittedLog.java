@@ -98,9 +98,10 @@ final class CommittedLog {
     void continueLearner(LearnerProgress progress) {
         advanceCommitIndex(progress.commitIndex());
         if (progress.isLoading()) {
+            appliedIndex = progress.applied().index();
             requestedCheckpointIndex = log.getBaseIndex();
             host.lowerCheckpointIndex(requestedCheckpointIndex);
-        } else if (progress.applied() != null) {
+        } else if (progress.isLoaded()) {
             resumeAfter(progress.applied());
             if (progress.isServing()) {
                 recordLearnerReadIndex(appliedIndex);

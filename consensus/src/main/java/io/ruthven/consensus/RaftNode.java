@@ -56,11 +56,6 @@ public final class RaftNode implements ReplicatedLog {
 
     /** Takes over from a learner in the same process. It must precede every other call. */
     public void continueLearner(LearnerProgress progress) {
-        // A learner's configuration is never compared with that of the voters.
-        if (getClusterId() != null) {
-            context.persistent.setBootstrapIds(List.of());
-            voters.refreshList();
-        }
         context.committed.continueLearner(progress);
     }
 

@@ -198,6 +198,16 @@ class VoterChangeTest extends ThreeVoterFixture {
         assertThat(member.node.getMembership().voterIds()).isEqualTo(cluster.voterIds);
     }
 
+    /** V1. The two emptied voters could be the majority that has committed a removal. */
+    @Test
+    void halfOfFourVotersUndamagedElectsNobody() {
+        addVoter(d);
+        List.of(a, b).forEach(voter -> cluster.restartVoter(voter, new Image()));
+        cluster.runForMillis(3000);
+
+        assertThat(cluster.findLeader()).isNull();
+    }
+
     /** V6. With the removal in its log alone, the removed voter would refuse every candidate and never campaign. */
     @Test
     void removedVoterLearnsItsRemovalOnlyOnceCommitted() {
@@ -210,6 +220,25 @@ class VoterChangeTest extends ThreeVoterFixture {
         cluster.healNetwork();
         cluster.runUntilConverged();
         assertThat(c.node.isVoter()).isFalse();
+    }
+
+    /** V10. */
+    @Test
+    void leaderHoldsAnElectionBeforeItCountsLaterIncarnations() {
+        addVoter(d);
+        List.of(b, c).forEach(cluster::rebootMachine);
+        cluster.commitEntries(1);
+
+        assertThat(cluster.findLeader().node.getTerm()).isGreaterThan(initialTerm);
+    }
+
+    /** V10, where no addition has already required that election. */
+    @Test
+    void leaderOfTheFirstVotersDoesTheSame() {
+        List.of(b, c).forEach(cluster::rebootMachine);
+        cluster.commitEntries(1);
+
+        assertThat(cluster.findLeader().node.getTerm()).isGreaterThan(initialTerm);
     }
 
     /** V2 and V7. */

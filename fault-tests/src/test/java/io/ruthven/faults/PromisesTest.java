@@ -42,6 +42,14 @@ class PromisesTest {
     }
 
     @Test
+    void changesOfTheVotersLoseNothing() throws Exception {
+        History history = SmallCluster.recordHistory(
+                directory, 3, 2, Fault.REPLACE_VOTER, Fault.KILL_DURING_VOTER_CHANGE, Fault.EMPTY_DISK);
+
+        checkHistory(history, 5);
+    }
+
+    @Test
     void restartOfAllReplicasLosesNothing() throws Exception {
         checkPromises(3, Fault.KILL_ALL, Fault.KILL_ALL, Fault.RESTART_IN_BARE_MAJORITY);
     }

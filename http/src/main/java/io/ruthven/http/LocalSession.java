@@ -3,6 +3,7 @@ package io.ruthven.http;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.handshake.HandshakeMessage;
+import io.ruthven.protocol.wire.ClusterDirectory;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Frame;
 import io.ruthven.protocol.wire.Request;
@@ -111,7 +112,7 @@ final class LocalSession implements AutoCloseable {
                 } else {
                     loop.execute(this::reportDrained);
                 }
-            } else if (!(response instanceof Response.LeaderNotice)) {
+            } else if (!(response instanceof Response.LeaderNotice || response instanceof ClusterDirectory)) {
                 pendingCall.complete(RequestConnection.detachResponse(response));
             }
         }

@@ -2,13 +2,13 @@ package io.ruthven.server;
 
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.transport.Dialer;
+import io.ruthven.consensus.Membership;
 import io.ruthven.protocol.handshake.Purpose;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
-import io.ruthven.server.learner.UpstreamFileSource;
 import io.ruthven.server.security.Acceptor;
 import io.ruthven.server.security.ClusterMembership;
 import io.ruthven.server.security.Principal;
@@ -22,7 +22,7 @@ import io.ruthven.server.sequencer.health.ClockStatus;
 import io.ruthven.server.session.SessionLoop;
 import io.ruthven.server.settings.ReplicaSettings;
 import io.ruthven.server.settings.ThreadSettings;
-import io.ruthven.server.store.FileSource;
+import io.ruthven.server.store.PeerFileSources;
 import io.ruthven.server.store.RemoteFileSource;
 import io.ruthven.server.store.StateStore;
 import io.ruthven.server.store.StorageStatus;
@@ -33,11 +33,9 @@ import io.ruthven.storage.log.LogExecutors;
 import io.ruthven.storage.log.SegmentedLog;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 public final class Replica {
     private static final int LOG_ALLOCATION_DUTY_PERCENT = 20;
 
-    private final List<Integer> peerIds;
+    private final int replicaId;
     private final Sequencer sequencer;
     private final Acceptor acceptor;
     private final Queue<SessionLoop> sessionLoops = new ArrayDeque<>();
@@ -62,11 +60,7 @@ public final class Replica {
             ByteBuffer resumeMemory,
             Supplier<PrincipalRegistry> principals,
             ReplicaListener listener) {
-        List<Integer> voterIds = config.getReplicaIds();
-        boolean isLearner = config.isLearner(replicaId);
-        peerIds = isLearner
-                ? List.of()
-                : voterIds.stream().filter(id -> id != replicaId).toList();
+        this.replicaId = replicaId;
         acceptor = new Acceptor(
                 platform,
                 platform.startEventLoop("acceptor", 0),
@@ -92,13 +86,10 @@ public final class Replica {
                 settings.history(),
                 settings.positions(),
                 platform.startWorkerPool("shard", settings.positions().shardCount()),
-                Math.min(2, voterIds.size()));
+                Math.min(2, config.getReplicaIds().size()));
         EventLoop transferLoop = platform.startEventLoop("transfer", 0);
-        Function<Integer, FileSource> connector =
-                id -> new RemoteFileSource(dialer, transferLoop, id, this::getClusterId);
-        List<FileSource> fileSources = isLearner
-                ? List.of(new UpstreamFileSource(this::getSourceId, connector))
-                : peerIds.stream().map(connector).toList();
+        PeerFileSources fileSources = new PeerFileSources(
+                replicaId, id -> new RemoteFileSource(dialer, transferLoop, id, this::getClusterId));
         sequencer = new Sequencer(new SequencerEnvironment(
                 replicaId,
                 config,
@@ -108,7 +99,9 @@ public final class Replica {
                 dialer,
                 log,
                 resumeMemory,
-                host -> new StateStore(storeEnvironment, log, fileSources, host),
+                host -> new StateStore(storeEnvironment, log, fileSources.getSources(), host),
+                fileSources,
+                acceptor::hasVoterCredential,
                 listener));
 
         startSessionLoops(platform, settings.threads());
@@ -176,7 +169,9 @@ public final class Replica {
 
     /** Returns the loop and the handler for a connection that is already authenticated. */
     public synchronized Acceptor.Route routeConnection(Purpose purpose, Principal principal) {
-        if (purpose == Purpose.CONSENSUS && peerIds.contains(principal.getReplicaId())) {
+        if (purpose == Purpose.CONSENSUS
+                && principal.getReplicaId() != replicaId
+                && principal.getReplicaId() < Membership.ID_COUNT) {
             return new Acceptor.Route(
                     sequencer.getLoop(),
                     (connection, protocolVersion) -> sequencer.acceptPeer(principal.getReplicaId(), connection));

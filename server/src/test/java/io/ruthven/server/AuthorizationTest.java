@@ -26,6 +26,7 @@ import io.ruthven.protocol.command.Selection;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.history.HistoryFilter;
 import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.MembershipChange;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.ReadBarrier;
 import io.ruthven.protocol.wire.ReadKey;
@@ -75,11 +76,12 @@ class AuthorizationTest {
                 Arguments.of(
                         createRead(Query.ReadPages.createRelease(new ReadKey(1, 1, ROWS))),
                         List.of(Role.READER, Role.REPLICA)),
-                Arguments.of(new Request.GetReadIndex(), List.of()),
-                Arguments.of(new Request.RequestCheckpoint(), List.of()),
-                Arguments.of(new Request.SubscribeToLog(0), List.of()),
+                Arguments.of(new Request.GetReadIndex(), List.of(Role.REPLICA)),
+                Arguments.of(new Request.RequestCheckpoint(), List.of(Role.REPLICA)),
+                Arguments.of(new Request.SubscribeToLog(0), List.of(Role.REPLICA)),
                 Arguments.of(new Request.ListFiles(0), List.of(Role.REPLICA)),
                 Arguments.of(new Request.FetchFile("checkpoints/1", 0, 4096), List.of(Role.REPLICA)),
+                Arguments.of(new Request.ChangeMembership(MembershipChange.removeVoter(1)), List.of()),
                 Arguments.of(new Request.Bootstrap(new UUID(1, 2)), List.of()),
                 Arguments.of(new Request.ForceQuorum(List.of()), List.of()),
                 Arguments.of(new Request.TransferLeadership(9), List.of()));

@@ -10,6 +10,7 @@ import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.handshake.HandshakeMessage.Welcome;
 import io.ruthven.protocol.handshake.Purpose;
+import io.ruthven.protocol.wire.ClusterDirectory;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Frame;
 import io.ruthven.protocol.wire.Message;
@@ -125,7 +126,7 @@ final class RawSession implements DialHandler {
             term.complete(notice.term());
         } else if (response instanceof Response.PacingNotice notice) {
             maxPacingIntervalMicros = notice.maxIntervalMicros();
-        } else {
+        } else if (!(response instanceof ClusterDirectory)) {
             responses.add(response);
         }
     }

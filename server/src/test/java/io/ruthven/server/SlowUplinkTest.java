@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ruthven.protocol.handshake.HandshakeMessage;
 import io.ruthven.protocol.handshake.Purpose;
 import io.ruthven.protocol.handshake.Token;
+import io.ruthven.protocol.wire.ClusterDirectory;
 import io.ruthven.protocol.wire.Frame;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.server.sequencer.context.ReplicaListener;
@@ -74,6 +75,7 @@ class SlowUplinkTest {
 
     private static Object readMessage(DataInputStream input) throws IOException {
         byte[] frame = input.readNBytes(Integer.reverseBytes(input.readInt()));
-        return Frame.decode(frame, 0, frame.length).message();
+        Object message = Frame.decode(frame, 0, frame.length).message();
+        return message instanceof ClusterDirectory ? readMessage(input) : message;
     }
 }

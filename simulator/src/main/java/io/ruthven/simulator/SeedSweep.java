@@ -4,6 +4,8 @@ import io.ruthven.simulator.fault.Fault;
 import io.ruthven.simulator.fault.ShardFault;
 import io.ruthven.simulator.trace.Counter;
 import io.ruthven.simulator.trace.ShardCounter;
+import io.ruthven.simulator.trace.Trace;
+import io.ruthven.simulator.trace.VoterCounter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -12,6 +14,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -19,7 +22,7 @@ import java.util.stream.Stream;
 public final class SeedSweep {
     private final Map<String, Long> counts = new LinkedHashMap<>();
     private final BiConsumer<Long, Throwable> failureHandler;
-    private final boolean isSharded;
+    private final LongFunction<Trace> simulation;
     private long failureCount;
 
     /** {@code failureHandler} receives each failed seed, one at a time. */
@@ -29,12 +32,25 @@ public final class SeedSweep {
 
     /** Runs {@link ShardedSimulation}s if {@code isSharded}. */
     public SeedSweep(boolean isSharded, BiConsumer<Long, Throwable> failureHandler) {
-        this.isSharded = isSharded;
-        this.failureHandler = failureHandler;
-        (isSharded
+        this(
+                seed -> isSharded ? new ShardedSimulation(seed).run() : new Simulation(seed).run(),
+                isSharded
                         ? Stream.<Enum<?>>concat(Stream.of(ShardFault.values()), Stream.of(ShardCounter.values()))
-                        : Stream.<Enum<?>>concat(Stream.of(Fault.values()), Stream.of(Counter.values())))
-                .forEach(event -> counts.put(event.name(), 0L));
+                        : Stream.<Enum<?>>concat(Stream.of(Fault.values()), Stream.of(Counter.values())),
+                failureHandler);
+    }
+
+    private SeedSweep(
+            LongFunction<Trace> simulation, Stream<Enum<?>> events, BiConsumer<Long, Throwable> failureHandler) {
+        this.simulation = simulation;
+        this.failureHandler = failureHandler;
+        events.forEach(event -> counts.put(event.name(), 0L));
+    }
+
+    /** Runs {@link VoterChangeSimulation}s. */
+    public static SeedSweep ofVoterChanges(BiConsumer<Long, Throwable> failureHandler) {
+        return new SeedSweep(
+                seed -> new VoterChangeSimulation(seed).run(), Stream.of(VoterCounter.values()), failureHandler);
     }
 
     public static void main(String[] arguments) throws InterruptedException {
@@ -43,10 +59,13 @@ public final class SeedSweep {
                     "expected the arguments FIRST_SEED SEED_COUNT THREAD_COUNT, found " + List.of(arguments));
             System.exit(2);
         }
-        SeedSweep sweep = new SeedSweep(Boolean.getBoolean("simulator.sharded"), (seed, failure) -> {
+        BiConsumer<Long, Throwable> printer = (seed, failure) -> {
             System.out.print("seed " + seed + " failed: ");
             failure.printStackTrace(System.out);
-        });
+        };
+        SeedSweep sweep = Boolean.getBoolean("simulator.voters")
+                ? ofVoterChanges(printer)
+                : new SeedSweep(Boolean.getBoolean("simulator.sharded"), printer);
         long startNs = System.nanoTime();
         sweep.runSeeds(Long.parseLong(arguments[0]), Long.parseLong(arguments[1]), Integer.parseInt(arguments[2]))
                 .forEach((name, count) -> System.out.printf(Locale.ROOT, "%-32s %,14d%n", name, count));
@@ -70,7 +89,7 @@ public final class SeedSweep {
 
     private void runSeed(long seed) {
         try {
-            addCounts((isSharded ? new ShardedSimulation(seed).run() : new Simulation(seed).run()).getCounts());
+            addCounts(simulation.apply(seed).getCounts());
         } catch (RuntimeException | Error failure) {
             reportFailure(seed, failure);
         }

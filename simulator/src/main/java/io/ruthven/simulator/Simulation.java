@@ -33,13 +33,13 @@ public final class Simulation {
     }
 
     static SimulatedCluster drawCluster(Scheduler scheduler, ShardTopology topology) {
+        return drawCluster(scheduler, scheduler.drawElement(VOTER_COUNTS), topology);
+    }
+
+    static SimulatedCluster drawCluster(Scheduler scheduler, int voterCount, ShardTopology topology) {
         SplittableRandom random = scheduler.getRandom();
         SimulatedCluster cluster = new SimulatedCluster(
-                scheduler,
-                scheduler.drawElement(VOTER_COUNTS),
-                drawRaftSettings(random),
-                40 << random.nextInt(4),
-                topology);
+                scheduler, voterCount, drawRaftSettings(random), 40 << random.nextInt(4), topology);
         if (cluster.isSharded() && random.nextBoolean()) {
             // Lasts for about 2 to 200 fills of a slice, so ordinary fills read, and allowances are renewed.
             cluster.restartWithOverflowAllowance(1L << random.nextInt(12, 20));

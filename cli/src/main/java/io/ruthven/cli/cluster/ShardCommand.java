@@ -63,7 +63,7 @@ public final class ShardCommand {
             if (properties.topology().shards().isEmpty()) {
                 throw new UsageException(configFile + " has no shard servers; only a new cluster can be sharded");
             }
-            int shardId = id != null ? id : LearnerRegistration.findNextId(properties);
+            int shardId = id != null ? id : LearnerRegistration.findNextId(configFile);
             try {
                 ShardAddress shard = new ShardAddress(
                         new ReplicaAddress(shardId, ReplicaAddress.parseAddress(address), null), failureDomain);

@@ -6,6 +6,7 @@ import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.client.ClusterStatus;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.protocol.wire.ClusterDirectory;
 import io.ruthven.protocol.wire.ClusterHealth;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import java.util.List;
@@ -50,10 +51,17 @@ public final class StatusCommand extends ClientCommand {
                                 .orElse(null))
                 .put("cluster_id", client.getClusterId())
                 .put("state_machine_version", version.isPresent() ? version.getAsInt() : null)
+                .put("voters", status.voterIds())
+                .put("preferred_site", findPreferredSite(config))
                 .putAll(config.getShards().isEmpty() ? new JsonObject() : describeSlices(slices))
                 .put("replicas", List.copyOf(replicas.values())));
         return ExitStatus.fromSuccess(
                 status.replicas().stream().anyMatch(replica -> !config.isShard(replica.replicaId())));
+    }
+
+    private static @Nullable String findPreferredSite(ClusterConfig config) {
+        ClusterDirectory directory = config.getDirectory();
+        return directory == null || directory.preferredSite().isEmpty() ? null : directory.preferredSite();
     }
 
     /** Returns null without shard servers, and if the map, which needs a quorum, is unavailable. */

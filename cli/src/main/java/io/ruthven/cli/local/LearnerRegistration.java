@@ -12,16 +12,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Adds and removes learners by editing cluster.properties and the credentials, both of which running replicas reload. */
 public final class LearnerRegistration {
     private LearnerRegistration() {}
 
-    /** Returns the ID above all that are configured. */
-    public static int findNextId(ClusterProperties properties) {
-        return properties.listAllReplicas().stream()
-                        .mapToInt(ReplicaAddress::id)
+    /** Returns the ID above all that are configured, and above those of removed voters. */
+    public static int findNextId(Path configFile) throws IOException {
+        return IntStream.concat(
+                                ClusterProperties.readFile(configFile).listAllReplicas().stream()
+                                        .mapToInt(ReplicaAddress::id),
+                                VoterRegistration.listRemovedIds(configFile))
                         .max()
                         .orElseThrow()
                 + 1;
@@ -60,6 +63,10 @@ public final class LearnerRegistration {
                             + ReplicaAddress.formatAddress(other.address()));
                 }
             }
+            if (VoterRegistration.listRemovedIds(configFile).anyMatch(id -> id == server.id())) {
+                throw new ConfigException(
+                        configFile + ": replica " + server.id() + " was a voter; its ID is never used again");
+            }
             // The configuration is written last, so an interrupted call leaves only a credential, which is replaced.
             revokeCredentials(store, server.id());
             store.issueCredential(principal, certificateFile);
@@ -76,27 +83,30 @@ public final class LearnerRegistration {
                 throw new ConfigException(configFile + " has no learner " + learnerId);
             }
             revokeCredentials(store, learnerId);
-            String prefix = ClusterProperties.LEARNER_PREFIX + learnerId + ".";
-            replaceText(
-                    configFile,
-                    Files.readAllLines(configFile).stream()
-                            .filter(line -> !line.strip().startsWith(prefix))
-                            .collect(Collectors.joining("\n", "", "\n")));
+            replaceText(configFile, readTextWithout(configFile, learnerId));
         }
+    }
+
+    /** Returns the text of {@code configFile} without the lines of a voter or learner. */
+    static String readTextWithout(Path configFile, int replicaId) throws IOException {
+        return Files.readAllLines(configFile).stream()
+                .filter(line -> !line.strip().startsWith(ClusterProperties.LEARNER_PREFIX + replicaId + ".")
+                        && !line.strip().startsWith(ClusterProperties.VOTER_PREFIX + replicaId + "."))
+                .collect(Collectors.joining("\n", "", "\n"));
     }
 
     private static String appendLines(Path configFile, String lines) throws IOException {
         return Files.readString(configFile).stripTrailing() + "\n" + lines + "\n";
     }
 
-    private static void revokeCredentials(CredentialStore store, int learnerId) throws IOException {
+    static void revokeCredentials(CredentialStore store, int learnerId) throws IOException {
         String name = Principal.ofLearner(learnerId).name();
         if (!store.readRegistry().getCredentials(name).isEmpty()) {
             store.revokeCredentials(name, false);
         }
     }
 
-    private static void replaceText(Path configFile, String text) throws IOException {
+    static void replaceText(Path configFile, String text) throws IOException {
         try (OutputFile file = new OutputFile(configFile.toRealPath())) {
             Files.setPosixFilePermissions(file.getTemporaryPath(), Files.getPosixFilePermissions(configFile));
             Files.writeString(file.getTemporaryPath(), text);

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The replica and shard server processes of one directory. */
 public final class LocalCluster implements AutoCloseable {
@@ -90,6 +91,16 @@ public final class LocalCluster implements AutoCloseable {
     /** Opens an existing cluster. Replicas that the result starts outlive this JVM. */
     public static LocalCluster open(Path directory) throws IOException {
         return new LocalCluster(directory, ServerCommandLine.DETACHED);
+    }
+
+    /** Returns null unless {@code configFile} is that of a local cluster that has started the replica and still lists it. */
+    public static @Nullable LocalReplica findProcess(Path configFile, int replicaId) throws IOException {
+        Path directory = configFile.resolveSibling(".");
+        if (!existsIn(directory) || !Files.exists(directory.resolve("replica-" + replicaId + ".pid"))) {
+            return null;
+        }
+        LocalCluster cluster = open(directory);
+        return cluster.getReplicaIds().contains(replicaId) ? cluster.getReplica(replicaId) : null;
     }
 
     public static boolean existsIn(Path directory) {
@@ -164,7 +175,9 @@ public final class LocalCluster implements AutoCloseable {
         waitForStatus(
                 replicas,
                 status -> hasQuorum(status)
-                        && status.replicas().stream().filter(this::isVoter).allMatch(ReplicaStatus::isServing)
+                        && status.replicas().stream()
+                                .filter(replica -> isVoter(status, replica))
+                                .allMatch(ReplicaStatus::isServing)
                         && areActive(status, started.keySet()));
     }
 
@@ -230,21 +243,22 @@ public final class LocalCluster implements AutoCloseable {
     private boolean hasQuorum(ClusterStatus status) {
         int leaderId = status.findLeaderId().orElse(-1);
         return status.replicas().stream()
-                        .filter(replica -> isVoter(replica) && replica.isServing() && replica.leaderId() == leaderId)
+                        .filter(replica ->
+                                isVoter(status, replica) && replica.isServing() && replica.leaderId() == leaderId)
                         .count()
-                > properties.replicas().size() / 2;
+                > status.voterIds().size() / 2;
     }
 
-    private boolean isVoter(ReplicaStatus replica) {
-        return replica.replicaId() <= properties.replicas().size();
+    private static boolean isVoter(ClusterStatus status, ReplicaStatus replica) {
+        return status.voterIds().contains(replica.replicaId());
     }
 
+    /** The status omits a removed voter. */
     private static boolean areActive(ClusterStatus status, Collection<LocalReplica> expected) {
-        return status.replicas().stream()
-                .filter(ReplicaStatus::isServing)
-                .map(ReplicaStatus::replicaId)
-                .toList()
-                .containsAll(expected.stream().map(LocalReplica::getId).toList());
+        List<Integer> expectedIds = expected.stream().map(LocalReplica::getId).toList();
+        return expectedIds.stream().noneMatch(id -> status.unreachable().containsKey(id))
+                && status.replicas().stream()
+                        .allMatch(replica -> replica.isServing() || !expectedIds.contains(replica.replicaId()));
     }
 
     private static String describeStatus(ClusterStatus status) {

@@ -193,7 +193,9 @@ public record ClusterProperties(
                 .map(id -> new LearnerAddress(
                         takeReplica(settings, LEARNER_PREFIX, id),
                         settings.takeOptional(LEARNER_PREFIX + id + ".site", Function.identity())
-                                .orElse(LearnerAddress.DEFAULT_SITE)))
+                                .orElse(LearnerAddress.DEFAULT_SITE),
+                        settings.takeOptional(LEARNER_PREFIX + id + ".standby_after_s", Integer::valueOf)
+                                .orElse(0)))
                 .toList();
     }
 

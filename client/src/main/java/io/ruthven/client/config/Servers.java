@@ -35,10 +35,12 @@ record Servers(List<ReplicaAddress> voters, List<LearnerAddress> learners, List<
         listEntries().forEach(server -> servers.put(server.id(), server));
         Servers merged = new Servers(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         for (Server server : servers.values()) {
-            ReplicaAddress address = new ReplicaAddress(
-                    server.id(),
-                    ReplicaAddress.parseAddress(server.address()),
-                    server.httpAddress().isEmpty() ? null : ReplicaAddress.parseAddress(server.httpAddress()));
+            // A configured address may be resolved already, which its text would lose.
+            ReplicaAddress address = listAddresses()
+                    .filter(configured -> configured.id() == server.id())
+                    .findFirst()
+                    .map(configured -> configured.withSite(LearnerAddress.DEFAULT_SITE))
+                    .orElseGet(() -> parseAddresses(server));
             if (directory.voterIds().contains(server.id())) {
                 merged.voters.add(address.withSite(server.location()));
             } else if (server.kind() == Kind.SHARD) {
@@ -68,6 +70,13 @@ record Servers(List<ReplicaAddress> voters, List<LearnerAddress> learners, List<
         learners.forEach(learner -> addEntry(entries, learner.replica(), Kind.LEARNER, learner.site()));
         shards.forEach(shard -> addEntry(entries, shard.replica(), Kind.SHARD, shard.failureDomain()));
         return List.copyOf(entries.values());
+    }
+
+    private static ReplicaAddress parseAddresses(Server server) {
+        return new ReplicaAddress(
+                server.id(),
+                ReplicaAddress.parseAddress(server.address()),
+                server.httpAddress().isEmpty() ? null : ReplicaAddress.parseAddress(server.httpAddress()));
     }
 
     private static void addEntry(

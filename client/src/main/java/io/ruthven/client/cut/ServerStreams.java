@@ -4,46 +4,49 @@ import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ShardAddress;
 import io.ruthven.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Map;
 
 /** The bulk connections of one {@link CutClient} to the replicas and shard servers, spread over its threads. */
 final class ServerStreams {
     private final RuthvenClient client;
+    private final int maxStreamsPerServer;
     private final int threadCount;
-    private final List<BulkStream> streams = new ArrayList<>();
-    private final List<CutDownload.Replica> replicas;
-    private final List<CutDownload.Replica> servers;
 
-    /** With shard servers, a replica sends little, and each shard server gets as many streams as keep all threads busy. */
+    // Guarded by this. A server that has left the cluster stays, because a download may still use its streams.
+    private final List<BulkStream> streams = new ArrayList<>();
+    private final Map<Integer, CutDownload.Replica> serversById = new HashMap<>();
+    private boolean isClosed;
+
     ServerStreams(RuthvenClient client, int maxStreamsPerServer, int threadCount) {
         this.client = client;
+        this.maxStreamsPerServer = maxStreamsPerServer;
         this.threadCount = threadCount;
+        getServers();
+    }
+
+    /** Returns the current voters, or the learners that this client uses. With shard servers, they send little. */
+    synchronized List<CutDownload.Replica> getReplicas() {
+        int streamCount = client.getConfig().getShards().isEmpty() ? maxStreamsPerServer : 1;
+        return client.getSettings().selectReplicaIds(client.getConfig()).stream()
+                .map(replicaId -> serversById.computeIfAbsent(replicaId, id -> createStreams(id, streamCount)))
+                .toList();
+    }
+
+    /** Returns the replicas and the current shard servers, each of which gets as many streams as keep all threads busy. */
+    synchronized List<CutDownload.Replica> getServers() {
+        List<CutDownload.Replica> servers = new ArrayList<>(getReplicas());
         List<ShardAddress> shards = client.getConfig().getShards();
-        replicas = client.getSettings().selectReplicaIds(client.getConfig()).stream()
-                .map(replicaId -> createStreams(replicaId, shards.isEmpty() ? maxStreamsPerServer : 1))
-                .toList();
-        servers = Stream.concat(
-                        replicas.stream(),
-                        shards.stream()
-                                .map(shard -> createStreams(
-                                        shard.getId(),
-                                        Math.min(maxStreamsPerServer, (threadCount - 1) / shards.size() + 1))))
-                .toList();
-        streams.forEach(BulkStream::connect);
-    }
-
-    /** Returns the voters or learners that this client uses. */
-    List<CutDownload.Replica> getReplicas() {
-        return replicas;
-    }
-
-    /** Returns the replicas and the shard servers. */
-    List<CutDownload.Replica> getServers() {
+        for (ShardAddress shard : shards) {
+            int streamCount = Math.min(maxStreamsPerServer, (threadCount - 1) / shards.size() + 1);
+            servers.add(serversById.computeIfAbsent(shard.getId(), id -> createStreams(id, streamCount)));
+        }
         return servers;
     }
 
-    void close() {
+    synchronized void close() {
+        isClosed = true;
         streams.forEach(BulkStream::close);
     }
 
@@ -55,6 +58,7 @@ final class ServerStreams {
             created.add(new BulkStream(loop, client.getBulkConnector(), serverId));
         }
         streams.addAll(created);
+        created.forEach(isClosed ? BulkStream::close : BulkStream::connect);
         return new CutDownload.Replica(serverId, created);
     }
 }

@@ -42,6 +42,12 @@ public enum Fault {
      * only a bare majority that includes it. The target then loses its disk.
      */
     REPLAYING_VOTER,
+    /** A learner replaces the target as a voter. The target goes on to serve reads. Without a learner left, nothing happens. */
+    REPLACE_VOTER,
+    /** The same after a SIGKILL of the target, which then restarts with its obsolete voter list. */
+    REPLACE_DEAD_VOTER,
+    /** The same, but the SIGKILL comes as soon as the leader has appended the addition. */
+    KILL_DURING_VOTER_CHANGE,
     /** SIGKILL of one shard server and of the target, then a restart. This and the following faults need shard servers. */
     KILL_SHARD,
     /** SIGSTOP of the shard servers of one failure domain, then SIGCONT. Cuts must continue. */
@@ -78,6 +84,9 @@ public enum Fault {
                     SLOW_PROCESS,
                     PARTIAL_PARTITION,
                     LEARNER_DISKS,
+                    REPLACE_VOTER,
+                    REPLACE_DEAD_VOTER,
+                    KILL_DURING_VOTER_CHANGE,
                     EMPTY_DISK,
                     OLD_DISK,
                     KILL_SHARD,

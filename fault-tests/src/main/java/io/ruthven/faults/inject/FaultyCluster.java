@@ -46,6 +46,7 @@ public final class FaultyCluster implements AutoCloseable {
     private final LocalCluster cluster;
     private final ProxyNetwork network;
     private final int replicaCount;
+    private final VoterReplacer voters;
     private int shardFaultCount;
 
     public FaultyCluster(Path directory, LocalClusterSettings settings) throws IOException {
@@ -54,6 +55,7 @@ public final class FaultyCluster implements AutoCloseable {
                 ? new ProxyNetwork()
                 : new ProxyNetwork(settings.basePort() + CLUSTER_PORT_COUNT, settings.basePort() + PORT_COUNT);
         replicaCount = settings.replicaCount();
+        voters = new VoterReplacer(cluster);
     }
 
     /** Starts the replicas and returns an administrator's configuration, which bypasses the proxies. */
@@ -79,9 +81,9 @@ public final class FaultyCluster implements AutoCloseable {
     public void injectFault(
             Fault fault, int leaderOffset, Duration duration, IntConsumer minorityProbe, Runnable progressCheck)
             throws IOException, InterruptedException {
-        int targetIndex = cluster.waitForLeader() - 1 + leaderOffset;
+        int targetIndex = voters.getVoterIds().indexOf(cluster.waitForLeader()) + leaderOffset;
         List<LocalReplica> replicas = IntStream.range(targetIndex, targetIndex + replicaCount)
-                .mapToObj(index -> cluster.getReplica(index % replicaCount + 1))
+                .mapToObj(index -> cluster.getReplica(voters.getVoterIds().get(index % replicaCount)))
                 .toList();
         requireAllRunning();
         LocalReplica target = replicas.get(0);
@@ -116,6 +118,12 @@ public final class FaultyCluster implements AutoCloseable {
             case OLD_DISK -> revertDisk(target, duration);
             case STALE_MAJORITY -> formStaleMajority(target, others, duration, minorityProbe);
             case REPLAYING_VOTER -> commitThroughReplayingVoter(target, others);
+            case REPLACE_VOTER -> voters.replaceVoter(target.getId(), () -> {});
+            case REPLACE_DEAD_VOTER -> {
+                target.kill();
+                voters.replaceVoter(target.getId(), () -> {});
+            }
+            case KILL_DURING_VOTER_CHANGE -> voters.replaceVoter(target.getId(), target::kill);
             case KILL_OTHERS -> others.forEach(LocalReplica::kill);
             case INBOUND_PARTITION -> blockTraffic(others, List.of(target));
             case ONE_WAY_PARTITION -> blockTraffic(List.of(target), others);
@@ -152,6 +160,7 @@ public final class FaultyCluster implements AutoCloseable {
                     PARTIAL_PARTITION,
                     SLOW_LINK,
                     SLOW_PROCESS,
+                    REPLACE_VOTER,
                     PAUSE_DOMAIN,
                     PARTITION_DOMAIN -> List.of();
             case KILL_SHARD -> List.of(domain.get(0), target);
@@ -159,8 +168,15 @@ public final class FaultyCluster implements AutoCloseable {
             case OLD_SHARD_DISK, CLONED_SHARD_DISK, DRAIN_SHARD -> domain.subList(0, 1);
             case KILL_ALL_SHARDS -> listReplicas(true);
             case RESTART_IN_BARE_MAJORITY -> others.subList(0, replicaCount / 2);
-            case KILL, TERMINATE, EMPTY_DISK, OLD_DISK, STALE_MAJORITY, REPLAYING_VOTER, LEARNER_DISKS ->
-                List.of(target);
+            case KILL,
+                    TERMINATE,
+                    EMPTY_DISK,
+                    OLD_DISK,
+                    STALE_MAJORITY,
+                    REPLAYING_VOTER,
+                    LEARNER_DISKS,
+                    REPLACE_DEAD_VOTER,
+                    KILL_DURING_VOTER_CHANGE -> List.of(target);
             case KILL_OTHERS -> others;
             case KILL_ALL ->
                 cluster.getReplicaIds().stream().map(cluster::getReplica).toList();
@@ -259,8 +275,8 @@ public final class FaultyCluster implements AutoCloseable {
     }
 
     private void replaceLearnerDisks(Duration duration) throws IOException, InterruptedException {
-        for (LearnerAddress address : cluster.getProperties().learners()) {
-            LocalReplica learner = cluster.getReplica(address.getId());
+        for (int learnerId : voters.getLearnerIds()) {
+            LocalReplica learner = cluster.getReplica(learnerId);
             if (learner.getId() == replicaCount + 1) {
                 revertDisk(learner, duration);
             } else {

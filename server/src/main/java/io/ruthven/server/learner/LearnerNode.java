@@ -3,6 +3,7 @@ package io.ruthven.server.learner;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.HardState;
+import io.ruthven.consensus.LearnerProgress;
 import io.ruthven.consensus.LogEntry;
 import io.ruthven.consensus.Membership;
 import io.ruthven.consensus.RaftHost;
@@ -13,6 +14,7 @@ import io.ruthven.consensus.RaftStatus;
 import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.consensus.VoterState;
 import io.ruthven.protocol.handshake.Purpose;
+import io.ruthven.protocol.wire.ClusterDirectory;
 import io.ruthven.protocol.wire.ClusterHealth;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
@@ -48,6 +50,8 @@ public final class LearnerNode implements ReplicatedLog {
     private final ReadIndexQueue reads;
     private final ArrayDeque<LagSample> unappliedSamples = new ArrayDeque<>();
     private HardState hardState;
+    private Membership membership;
+    private boolean isCatchingUpFromEmptyDisk;
     private @Nullable LogSubscription subscription;
     private long readIndex;
     private boolean isServing;
@@ -65,14 +69,17 @@ public final class LearnerNode implements ReplicatedLog {
         hardState = Objects.requireNonNullElse(
                 log.getHardState(),
                 new HardState(environment.replicaId(), environment.getVoterIds(), null, 0, null, false));
+        // The number of reports that confirm a checksum depends on whether there is one voter.
         if (hardState.nodeId() != environment.replicaId()
-                || !hardState.voterIds().equals(environment.getVoterIds())) {
+                || (hardState.voterIds().size() == 1)
+                        != (environment.getVoterIds().size() == 1)) {
             throw new IllegalArgumentException("the data directory belongs to replica " + hardState.nodeId()
                     + " of voters " + hardState.voterIds() + ", not to learner " + environment.replicaId()
                     + " of voters " + environment.getVoterIds());
         }
-
+        isCatchingUpFromEmptyDisk = log.getHardState() == null;
         log.saveHardState(hardState);
+        membership = hardState.findMembership(log);
         copy = new LogCopy(log, host);
         selector = new SourceSelector(environment, this::getClusterId);
         reads = new ReadIndexQueue(this::onReadIndex, clock.getMonotonicNs());
@@ -87,6 +94,7 @@ public final class LearnerNode implements ReplicatedLog {
             isClearingDamagedFlag = false;
             host.onStatusChanged("cleared the damaged flag");
         }
+        recordMembership(copy.getApplied());
         SourceSession source = selector.selectSource(nowNs);
         if (source != getSource()) {
             changeSource(source);
@@ -101,6 +109,7 @@ public final class LearnerNode implements ReplicatedLog {
             unappliedSamples.remove();
             if (!isServing && !isLagging()) {
                 isServing = true;
+                isCatchingUpFromEmptyDisk = false;
                 log.clearDroppedBatch();
                 if (hardState.damaged()) {
                     // Until now the flag was the only evidence of the loss, which an offline backup needs.
@@ -111,6 +120,31 @@ public final class LearnerNode implements ReplicatedLog {
                 host.onStatusChanged("LEARNER: caught up at index " + getAppliedIndex());
             }
         }
+    }
+
+    /** Closes every connection, so that a {@link RaftNode} can take over the log. */
+    public LearnerProgress stopFollowing() {
+        if (subscription != null) {
+            subscription.close();
+        }
+        selector.close();
+        sourceId = 0;
+        recordMembership(copy.getApplied());
+        // No voter has verified the configured list. An emptied disk may be that of a voter that is configured as a
+        // learner.
+        hardState = hardState.withVoterIds(List.of()).withDamaged(hardState.damaged() || isCatchingUpFromEmptyDisk);
+        log.saveHardState(hardState);
+        return new LearnerProgress(
+                copy.getApplied(), copy.getCommitIndex(), copy.isLoaded(), copy.isLoading(), isServing());
+    }
+
+    /** Returns the callbacks of the read index requests that {@link #stopFollowing} has left unanswered. */
+    public List<LongConsumer> listPendingReads() {
+        return reads.listUnsentCallbacks();
+    }
+
+    public @Nullable ClusterDirectory getSourceDirectory() {
+        return subscription == null ? null : subscription.getSource().getDirectory();
     }
 
     /** Asks the source for its assessment, which {@link #getSourceHealth} then returns. */
@@ -172,6 +206,7 @@ public final class LearnerNode implements ReplicatedLog {
 
     @Override
     public void onCheckpointInstalled(CheckpointMetadata checkpoint) {
+        recordMembership(checkpoint);
         copy.onCheckpointInstalled(checkpoint);
     }
 
@@ -189,6 +224,7 @@ public final class LearnerNode implements ReplicatedLog {
     @Override
     public void onCheckpointLoaded(CheckpointMetadata checkpoint) {
         isServing = false;
+        recordMembership(checkpoint);
         copy.onCheckpointLoaded(checkpoint);
     }
 
@@ -266,7 +302,18 @@ public final class LearnerNode implements ReplicatedLog {
 
     @Override
     public Membership getMembership() {
-        return hardState.findMembership(log);
+        return membership;
+    }
+
+    /** Keeps the list in the hard state before the log discards its entry. */
+    private void recordMembership(CheckpointMetadata applied) {
+        Membership committed = applied.membership();
+        HardState updated = committed == null ? hardState : hardState.withMembership(committed);
+        if (!updated.equals(hardState)) {
+            hardState = updated;
+            log.saveHardState(hardState);
+            membership = hardState.findMembership(log);
+        }
     }
 
     private String describeWait() {

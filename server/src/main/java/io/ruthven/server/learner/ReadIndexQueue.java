@@ -33,6 +33,10 @@ final class ReadIndexQueue {
         unsentReads.add(new Read(nowNs + READ_TIMEOUT_NS, callback));
     }
 
+    List<LongConsumer> listUnsentCallbacks() {
+        return unsentReads.stream().map(Read::callback).toList();
+    }
+
     void sendIfDue(@Nullable SourceSession source, long nowNs) {
         long intervalNs = unsentReads.isEmpty()
                 ? MAX_REQUEST_INTERVAL_NS

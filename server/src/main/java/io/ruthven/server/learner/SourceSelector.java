@@ -44,7 +44,7 @@ final class SourceSelector {
     SourceSelector(LearnerEnvironment environment, Supplier<@Nullable UUID> clusterId) {
         this.environment = environment;
         this.clusterId = clusterId;
-        own = environment.config().getLearners().stream()
+        own = environment.config().getProperties().learners().stream()
                 .filter(learner -> learner.getId() == environment.replicaId())
                 .findFirst()
                 .orElseThrow();
@@ -55,6 +55,14 @@ final class SourceSelector {
     /** Returns why each voter failed as a source. */
     String describeFailures() {
         return String.join("; ", voterFailures.values());
+    }
+
+    void close() {
+        String reason = "the learner has become a peer of the voters";
+        probes.values().forEach(probe -> probe.close(reason));
+        if (source != null) {
+            source.close(reason);
+        }
     }
 
     /** Returns the source, or null while there is none. */

@@ -3,6 +3,7 @@ package io.ruthven.server.learner;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.handshake.Purpose;
+import io.ruthven.protocol.wire.ClusterDirectory;
 import io.ruthven.protocol.wire.ClusterHealth;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.protocol.wire.Request;
@@ -36,6 +37,7 @@ final class SourceSession implements RequestConnection.Observer {
     private Response.LeaderNotice notice = new Response.LeaderNotice(0, 0, false);
     private List<Integer> pathIds = List.of();
     private @Nullable ClusterHealth health;
+    private @Nullable ClusterDirectory directory;
     private String failureText = "";
     private long roundTripNs;
     private @Nullable FeedFault feedFault;
@@ -69,6 +71,11 @@ final class SourceSession implements RequestConnection.Observer {
     @Nullable
     ClusterHealth getHealth() {
         return health;
+    }
+
+    @Nullable
+    ClusterDirectory getDirectory() {
+        return directory;
     }
 
     String getFailureText() {
@@ -140,6 +147,11 @@ final class SourceSession implements RequestConnection.Observer {
     @Override
     public void onNotice(Response.LeaderNotice received) {
         notice = received;
+    }
+
+    @Override
+    public void onDirectory(ClusterDirectory received) {
+        directory = received;
     }
 
     @Override

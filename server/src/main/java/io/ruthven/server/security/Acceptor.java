@@ -1,5 +1,6 @@
 package io.ruthven.server.security;
 
+import io.ruthven.client.config.CredentialsDirectory;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.handshake.HandshakeMessage;
 import io.ruthven.protocol.handshake.HandshakeMessage.Challenge;
@@ -109,6 +110,12 @@ public final class Acceptor {
                 .filter(sources -> !sources.isEmpty())
                 .distinct()
                 .toList();
+    }
+
+    /** Returns whether {@code otherId} may open consensus connections. Thread-safe, without I/O. */
+    public boolean hasVoterCredential(int otherId) {
+        return registry.getCredentials(CredentialsDirectory.formatReplicaName(otherId)).stream()
+                .anyMatch(credential -> credential.principal().role() == Role.REPLICA);
     }
 
     public int getConnectionCount() {

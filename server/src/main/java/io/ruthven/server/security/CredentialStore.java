@@ -101,6 +101,19 @@ public final class CredentialStore implements Closeable {
         return addCredential(findCredentials(name).get(0).principal(), certificateFile);
     }
 
+    /** Gives the credentials of a learner the role of a voter. Their secrets stay valid. */
+    public void grantVoterRole(int replicaId) throws IOException {
+        Principal voter = Principal.ofReplica(replicaId);
+        List<Credential> credentials = findCredentials(voter.name());
+        if (credentials.get(0).principal().role() == Role.LEARNER) {
+            PrincipalRegistry registry = readRegistry().withoutCredentials(credentials);
+            for (Credential credential : credentials) {
+                registry = registry.withCredential(new Credential(voter, credential.fingerprint(), credential.token()));
+            }
+            writeRegistry(registry);
+        }
+    }
+
     /** Revokes the credentials of the principal {@code name}, except its newest if {@code keepNewest}. */
     public List<Credential> revokeCredentials(String name, boolean keepNewest) throws IOException {
         List<Credential> credentials = findCredentials(name);
@@ -139,7 +152,9 @@ public final class CredentialStore implements Closeable {
     private boolean isConfigured(Principal principal) {
         int id = principal.getReplicaId();
         return switch (principal.role()) {
-            case REPLICA -> id <= properties.replicas().size();
+            case REPLICA ->
+                !properties.topology().hasShard(id)
+                        && properties.listAllReplicas().stream().anyMatch(replica -> replica.id() == id);
             case LEARNER -> properties.learners().stream().anyMatch(learner -> learner.getId() == id);
             case SHARD -> properties.topology().shards().stream().anyMatch(shard -> shard.getId() == id);
             case GATEWAY, READER, ADMINISTRATOR -> true;

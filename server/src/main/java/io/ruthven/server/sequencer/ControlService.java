@@ -1,7 +1,6 @@
 package io.ruthven.server.sequencer;
 
 import io.ruthven.consensus.RaftStatus;
-import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.consensus.VoterState;
 import io.ruthven.protocol.command.Resend;
 import io.ruthven.protocol.wire.IntakeStatus;
@@ -21,17 +20,18 @@ import java.util.stream.Stream;
 
 /** Answers the requests that concern this replica itself and do not go through the log. */
 record ControlService(
-        ReplicatedLog raft,
+        ReplicaNode raft,
         Applier applier,
         ResendTracker resendTracker,
         InternalCommandProposer internalCommands,
-        StateStore store,
-        ReplicaRole role) {
+        StateStore store) {
     Response answerRequest(Request request) {
         if (request instanceof Request.GetIntakeStatus) {
             return getIntakeStatus();
         }
-        return request instanceof Request.GetStatus ? getStatus() : role.answerOperatorRequest(request);
+        return request instanceof Request.GetStatus
+                ? getStatus()
+                : raft.getRole().answerOperatorRequest(request);
     }
 
     private IntakeStatus getIntakeStatus() {
@@ -49,14 +49,15 @@ record ControlService(
         RaftStatus status = raft.getStatus();
         String storeText = store.getStatusText();
         String raftText = status.waitingFor().isEmpty() ? "" : "waiting for " + status.waitingFor();
-        String detail = Stream.concat(Stream.of(raftText, storeText), role.listDetails())
+        String detail = Stream.concat(
+                        Stream.of(raftText, storeText), raft.getRole().listDetails())
                 .filter(text -> !text.isEmpty())
                 .collect(Collectors.joining("; "));
         return new ReplicaStatus(
                 status.nodeId(),
                 status.clusterId(),
                 status.incarnation(),
-                role.describeRole(status),
+                raft.getRole().describeRole(status),
                 status.voterState() == VoterState.DAMAGED,
                 status.term(),
                 Math.max(0, status.leaderId()),
@@ -66,6 +67,6 @@ record ControlService(
                 internalCommands.getCheckpointPosition(),
                 detail,
                 status.serving() ? applier.getState().getVersion() : 1,
-                role.assessHealth());
+                raft.getRole().assessHealth());
     }
 }

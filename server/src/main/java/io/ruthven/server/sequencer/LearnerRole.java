@@ -1,6 +1,7 @@
 package io.ruthven.server.sequencer;
 
 import io.ruthven.consensus.RaftStatus;
+import io.ruthven.protocol.wire.ClusterDirectory;
 import io.ruthven.protocol.wire.ClusterHealth;
 import io.ruthven.protocol.wire.ClusterHealth.Condition;
 import io.ruthven.protocol.wire.ErrorCode;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A learner has no peers. It reports its source's assessment of the cluster, with an entry for itself. */
 final class LearnerRole implements ReplicaRole {
@@ -94,6 +96,11 @@ final class LearnerRole implements ReplicaRole {
     public List<Integer> listPathIds() {
         return Stream.concat(learner.getSourcePathIds().stream(), Stream.of(replicaId))
                 .toList();
+    }
+
+    @Override
+    public @Nullable ClusterDirectory findSourceDirectory() {
+        return learner.getSourceDirectory();
     }
 
     @Override

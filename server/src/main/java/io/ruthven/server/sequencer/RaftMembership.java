@@ -1,7 +1,5 @@
 package io.ruthven.server.sequencer;
 
-import io.ruthven.consensus.RaftNode;
-import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.server.security.ClusterMembership;
 import io.ruthven.server.sequencer.context.SequencerEnvironment;
 import java.util.UUID;
@@ -10,11 +8,11 @@ import org.jspecify.annotations.Nullable;
 /** Publishes Raft's cluster ID to other threads. */
 final class RaftMembership implements ClusterMembership {
     private final SequencerEnvironment environment;
-    private final ReplicatedLog raft;
+    private final ReplicaNode raft;
     private volatile @Nullable UUID clusterId;
     private volatile @Nullable UUID finalClusterId;
 
-    RaftMembership(SequencerEnvironment environment, ReplicatedLog raft) {
+    RaftMembership(SequencerEnvironment environment, ReplicaNode raft) {
         this.environment = environment;
         this.raft = raft;
         publishClusterId();
@@ -23,7 +21,7 @@ final class RaftMembership implements ClusterMembership {
     /** Must be called on the sequencer. */
     void publishClusterId() {
         clusterId = raft.getClusterId();
-        finalClusterId = raft instanceof RaftNode voter ? voter.getFinalClusterId() : clusterId;
+        finalClusterId = raft.getFinalClusterId();
     }
 
     @Override
@@ -38,8 +36,6 @@ final class RaftMembership implements ClusterMembership {
 
     @Override
     public void onClusterMismatch(int replicaId) {
-        if (raft instanceof RaftNode voter && environment.voterIds().contains(replicaId)) {
-            environment.loop().execute(() -> voter.onClusterMismatch(replicaId));
-        }
+        environment.loop().execute(() -> raft.onClusterMismatch(replicaId));
     }
 }

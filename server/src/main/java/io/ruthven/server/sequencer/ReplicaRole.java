@@ -1,6 +1,7 @@
 package io.ruthven.server.sequencer;
 
 import io.ruthven.consensus.RaftStatus;
+import io.ruthven.protocol.wire.ClusterDirectory;
 import io.ruthven.protocol.wire.ClusterHealth;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.protocol.wire.Request;
@@ -44,6 +45,11 @@ sealed interface ReplicaRole permits VoterRole, LearnerRole {
 
     /** Returns the replicas through which entries arrive, from a voter to this replica. */
     List<Integer> listPathIds();
+
+    /** Returns the directory that a learner's source has sent, or null. */
+    default @Nullable ClusterDirectory findSourceDirectory() {
+        return null;
+    }
 
     ReplicaStatus.Role describeRole(RaftStatus status);
 

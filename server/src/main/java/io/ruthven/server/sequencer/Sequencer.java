@@ -3,8 +3,6 @@ package io.ruthven.server.sequencer;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.RaftHost;
-import io.ruthven.consensus.RaftNode;
-import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.ChecksumReport.Subject;
 import io.ruthven.protocol.command.CreatePastCut;
@@ -25,7 +23,6 @@ import io.ruthven.runtime.Platform;
 import io.ruthven.server.cut.CutService;
 import io.ruthven.server.feed.FeedService;
 import io.ruthven.server.history.HistoryService;
-import io.ruthven.server.learner.LearnerNode;
 import io.ruthven.server.learner.LogFeed;
 import io.ruthven.server.security.ClusterMembership;
 import io.ruthven.server.sequencer.admission.Admission;
@@ -73,14 +70,14 @@ public final class Sequencer {
     /** Limits the writes that a learner's credential can cause on the voters. */
     private static final long LEARNER_CHECKPOINT_INTERVAL_NS = 10_000_000_000L;
 
-    private record Subscriber(Outbox outbox, Consumer<LeaderNotice> onNotice) {}
+    private record Subscriber(Outbox outbox, Consumer<Response> onNotice) {}
 
     private final SequencerEnvironment environment;
     private final Clock clock;
-    private final ReplicatedLog raft;
+    private final ReplicaNode raft;
     private final StateStore store;
     private final RaftMembership membership;
-    private final ReplicaRole role;
+    private final DirectoryPublisher directory;
     private final LogFeed feed;
     private final FeedService sliceFeed;
     private final Proposals proposals;
@@ -111,25 +108,15 @@ public final class Sequencer {
         Callbacks callbacks = new Callbacks();
         clock = platform.getClock();
         nextLearnerCheckpointNs = clock.getMonotonicNs();
-        raft = environment.config().isLearner(environment.replicaId())
-                ? new LearnerNode(environment.toLearnerEnvironment(), callbacks)
-                : new RaftNode(
-                        environment.replicaId(),
-                        environment.voterIds(),
-                        settings.raft(),
-                        environment.log(),
-                        environment.resumeMemory(),
-                        callbacks,
-                        platform.getRandom());
+        raft = new ReplicaNode(environment, callbacks);
+        directory = new DirectoryPublisher(environment.config(), raft);
         membership = new RaftMembership(environment, raft);
         store = environment.storeFactory().apply(callbacks);
-        role = raft instanceof RaftNode voter
-                ? new VoterRole(environment, voter, this::measurePressure, store)
-                : new LearnerRole(environment, (LearnerNode) raft, this::measurePressure);
+        raft.createRole(this::measurePressure, store);
         proposals = new Proposals(
                 raft,
                 clock,
-                role::advanceTime,
+                () -> raft.getRole().advanceTime(),
                 environment.listener(),
                 settings.sequencer().pipelineIntervalNs());
         throttle = new GrowthThrottle(raft, this::isReadingSnapshot);
@@ -177,8 +164,12 @@ public final class Sequencer {
                 new HistoryService(platform, environment.loop()),
                 new RowScanner(environment.replicaId(), cuts.getSections(), throttle, queryWorkers, clock));
 
-        control = new ControlService(raft, applier, proposals.getResends(), internalCommands, store, role);
-        feed = new LogFeed(environment.toLearnerEnvironment(), raft, barriers::runAfterReadIndex, role::listPathIds);
+        control = new ControlService(raft, applier, proposals.getResends(), internalCommands, store);
+        feed = new LogFeed(
+                environment.toLearnerEnvironment(),
+                raft,
+                barriers::runAfterReadIndex,
+                () -> raft.getRole().listPathIds());
         sliceFeed = new FeedService(settings.feed(), platform, environment.loop(), raft, applier, barriers);
     }
 
@@ -186,7 +177,7 @@ public final class Sequencer {
      * Registers a session loop, before {@link #start}. {@code onNotice} runs on the loop, and the loop flushes {@code
      * toSequencer}.
      */
-    public SubmissionCodec addSessionLoop(EventLoop sessionLoop, Outbox toSequencer, Consumer<LeaderNotice> onNotice) {
+    public SubmissionCodec addSessionLoop(EventLoop sessionLoop, Outbox toSequencer, Consumer<Response> onNotice) {
         Outbox outbox = new Outbox(sessionLoop);
         subscribers.add(new Subscriber(outbox, onNotice));
         return admission.addCodec(
@@ -196,7 +187,7 @@ public final class Sequencer {
     public void start() {
         environment.loop().execute(() -> {
             environment.loop().addAgent(this::poll);
-            role.start();
+            raft.getRole().start();
             tickPeriodically();
         });
     }
@@ -228,7 +219,7 @@ public final class Sequencer {
 
     /** Returns the replica that feeds this learner; 0 without one, and on a voter. Thread-safe. */
     public int getSourceId() {
-        return raft instanceof LearnerNode learner ? learner.getSourceId() : 0;
+        return raft.getSourceId();
     }
 
     public StateStore getStore() {
@@ -265,7 +256,7 @@ public final class Sequencer {
     }
 
     public ConnectionHandler acceptPeer(int peerId, Connection connection) {
-        return role.getLink(peerId).acceptConnection(connection);
+        return raft.acceptPeer(peerId, connection);
     }
 
     public void answerRead(Request.Read read, Responder responder) {
@@ -277,7 +268,7 @@ public final class Sequencer {
         if (request instanceof Request.RequestCheckpoint) {
             if (clock.getMonotonicNs() - nextLearnerCheckpointNs >= 0) {
                 nextLearnerCheckpointNs = clock.getMonotonicNs() + LEARNER_CHECKPOINT_INTERVAL_NS;
-                role.requestCheckpoint();
+                raft.getRole().requestCheckpoint();
             }
             responder.respond(new Response.Done());
         } else {
@@ -288,6 +279,7 @@ public final class Sequencer {
     private boolean poll() {
         long nowNs = clock.getMonotonicNs();
         boolean madeProgress = applyCommittedEntries();
+        publishDirectory();
         publishLeaderChange();
         if (store.getUnwrittenCheckpointCount() > 0 && internalCommands.isCheckpointWriteLate()) {
             store.expediteCheckpoints();
@@ -300,7 +292,7 @@ public final class Sequencer {
         long commitIndex = raft.getCommitIndex();
         raft.tick(nowNs);
         // The next entry leaves before anything else happens, because its round trip is the critical path.
-        role.flush();
+        raft.getRole().flush();
         for (int index = 0; index < subscribers.size(); index++) {
             subscribers.get(index).outbox.flush();
         }
@@ -315,7 +307,7 @@ public final class Sequencer {
         try {
             return applier.applyCommittedEntries();
         } catch (UnknownResultException e) {
-            if (environment.voterIds().equals(List.of(environment.replicaId()))) {
+            if (raft.getMembership().voterIds().equals(List.of(environment.replicaId()))) {
                 throw e;
             }
             LOG.warn("Requesting a checkpoint of the other voters, because {}", e.getMessage());
@@ -329,12 +321,13 @@ public final class Sequencer {
     private void tickPeriodically() {
         barriers.handleTimeouts(clock.getMonotonicNs());
         queries.handleTimeouts(clock.getMonotonicNs());
-        long agreedMicros = role.advanceTime();
-        role.tick(
-                clock.getMonotonicNs(),
-                isVersion2Active,
-                admission.advanceWaits(environment.settings().raft().getTickIntervalNs()),
-                internalCommands);
+        long agreedMicros = raft.getRole().advanceTime();
+        raft.getRole()
+                .tick(
+                        clock.getMonotonicNs(),
+                        isVersion2Active,
+                        admission.advanceWaits(environment.settings().raft().getTickIntervalNs()),
+                        internalCommands);
         nextCutBytes = applier.isLoaded() ? applier.getState().getPositions().getEncodedBytes() : 0;
         if (isMemoryLow && applier.isLoaded()) {
             applier.getState().getPositions().releaseFreeSlabs();
@@ -342,11 +335,11 @@ public final class Sequencer {
         activity = new ReplicaActivity(
                 raft.isServing(),
                 raft.isLeader(),
-                role.isConnectedToAllPeers(),
+                raft.getRole().isConnectedToAllPeers(),
                 admission.getSubmissionCount(),
                 raft.getCommitIndex());
         clockStatus = new ClockStatus(
-                role.getSkewMicros(),
+                raft.getRole().getSkewMicros(),
                 applier.isLoaded() && raft.isLeader()
                         ? Math.max(0, applier.getState().getTimestampMicros() - agreedMicros)
                         : 0);
@@ -359,21 +352,34 @@ public final class Sequencer {
                 || notice.isServing() != raft.isServing();
     }
 
+    private void publishDirectory() {
+        Response changed = directory.pollChange();
+        if (changed != null) {
+            subscribers.forEach(subscriber -> subscriber.outbox.execute(() -> subscriber.onNotice.accept(changed)));
+        }
+    }
+
     private void publishLeaderChange() {
 
         // Unlike the state, the log knows the cluster's version also during a load.
         boolean tracksClients = environment.log().getFormatVersion() > 1;
-        if (!hasLeaderChanged() && tracksClients == notice.tracksClients() && role.isSlow() == notice.isSlow()) {
+        if (!hasLeaderChanged()
+                && tracksClients == notice.tracksClients()
+                && raft.getRole().isSlow() == notice.isSlow()) {
             return;
         }
         LeaderNotice current = new LeaderNotice(
-                raft.getTerm(), Math.max(0, raft.getLeaderId()), raft.isServing(), tracksClients, role.isSlow());
+                raft.getTerm(),
+                Math.max(0, raft.getLeaderId()),
+                raft.isServing(),
+                tracksClients,
+                raft.getRole().isSlow());
         subscribers.forEach(subscriber -> subscriber.outbox.execute(() -> subscriber.onNotice.accept(current)));
         if (hasLeaderChanged()) {
             proposals.failAll(new Failure(ErrorCode.NOT_LEADER, "this replica no longer leads term " + notice.term()));
         }
         if (current.isServing() != notice.isServing()) {
-            role.onServingChanged();
+            raft.getRole().onServingChanged();
             LOG.info(
                     "{} serving at position {}",
                     current.isServing() ? "Started" : "Stopped",
@@ -407,7 +413,7 @@ public final class Sequencer {
             return new Failure(
                     ErrorCode.OVERLOADED, maxPastCutCount + " cuts are unconfirmed, which is the limit for a past cut");
         }
-        Failure refusal = batch.addsData() ? role.findRefusal() : null;
+        Failure refusal = batch.addsData() ? raft.getRole().findRefusal() : null;
         if (refusal == null && batch.addsData() && applier.isLoaded()) {
             refusal = ShardPressure.findRefusal(applier.getState().findShardCatalog());
         }
@@ -419,7 +425,7 @@ public final class Sequencer {
                 && applier.getState().isSharded()
                 && ShardedCutLimit.isReached(
                         applier.getState().getCuts().getUnconfirmedCuts(),
-                        role.advanceTime(),
+                        raft.getRole().advanceTime(),
                         environment.settings().cuts().maxCutsInProgress());
     }
 
@@ -447,7 +453,7 @@ public final class Sequencer {
 
         @Override
         public void send(int peerId, byte[] frame, int offset, int length) {
-            role.getLink(peerId).sendRaftFrame(frame, offset, length);
+            raft.getRole().getLink(peerId).sendRaftFrame(frame, offset, length);
         }
 
         @Override
@@ -510,12 +516,12 @@ public final class Sequencer {
 
         @Override
         public boolean isBusy() {
-            return role.isLastChoiceForDownloads();
+            return raft.getRole().isLastChoiceForDownloads();
         }
 
         @Override
         public void requestCheckpoint() {
-            role.requestCheckpoint();
+            raft.getRole().requestCheckpoint();
         }
 
         @Override

@@ -14,27 +14,36 @@ import io.ruthven.server.sequencer.admission.InternalCommandProposer;
 import io.ruthven.server.sequencer.apply.EntryPayload;
 import io.ruthven.server.sequencer.context.SequencerEnvironment;
 import io.ruthven.server.sequencer.health.ResourcePressure;
+import io.ruthven.server.sequencer.peer.DiskTolerance;
 import io.ruthven.server.sequencer.peer.HealthMonitor;
+import io.ruthven.server.sequencer.peer.MembershipChanger;
 import io.ruthven.server.sequencer.peer.PeerLink;
 import io.ruthven.server.sequencer.peer.Peers;
+import io.ruthven.server.sequencer.peer.StandbyReplacer;
 import io.ruthven.server.store.StateStore;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A voter's links to its peers, and what it does with their statuses. */
+/** The links of a voter, or of a replica before its addition or after its removal, and what it does with their statuses. */
 final class VoterRole implements ReplicaRole {
     private final int replicaId;
     private final RaftNode raft;
     private final Peers peers;
     private final HealthMonitor health;
+    private final MembershipChanger changer;
+    private final DiskTolerance tolerance;
+    private final StandbyReplacer standby;
 
     VoterRole(SequencerEnvironment environment, RaftNode raft, Supplier<ResourcePressure> pressure, StateStore store) {
         this.raft = raft;
         replicaId = environment.replicaId();
         peers = new Peers(environment, raft, pressure, store);
         health = new HealthMonitor(environment, raft, peers, pressure);
+        changer = new MembershipChanger(environment, raft, peers);
+        standby = new StandbyReplacer(environment.config(), raft, peers, changer, health.getHistory());
+        tolerance = new DiskTolerance(raft, environment.hasVoterCredential());
     }
 
     @Override
@@ -68,9 +77,12 @@ final class VoterRole implements ReplicaRole {
             boolean isVersion2Active,
             boolean isAdmissionStalled,
             InternalCommandProposer internalCommands) {
+        peers.tick(nowNs);
+        tolerance.tick();
         internalCommands.proposeIfDue(peers.getCommonVersion());
         peers.getStallDetector().tick(isAdmissionStalled);
         health.tick(nowNs);
+        standby.tick(nowNs);
         if (isVersion2Active) {
             raft.enableResumption();
         }
@@ -98,7 +110,7 @@ final class VoterRole implements ReplicaRole {
 
     @Override
     public boolean isLastChoiceForDownloads() {
-        return peers.assessHealth().isLastChoiceForDownloads(replicaId);
+        return !raft.isVoter() || peers.assessHealth().isLastChoiceForDownloads(replicaId);
     }
 
     @Override
@@ -113,16 +125,38 @@ final class VoterRole implements ReplicaRole {
 
     @Override
     public Stream<String> listDetails() {
-        return peers.listWarnings();
+        return Stream.concat(
+                peers.listWarnings(),
+                Stream.of(tolerance.describeLimit(), standby.describeProgress(), describeMissingVote()));
+    }
+
+    private String describeMissingVote() {
+        if (raft.getMembership().removedIds().contains(replicaId)) {
+            return "removed from the voters; stop it, and delete its data directory and its key";
+        }
+        return !raft.isVoter() && raft.isServing() ? "fed by the leader, and ready to be added as a voter" : "";
     }
 
     @Override
     public ClusterHealth assessHealth() {
-        return peers.assessHealth().toClusterHealth();
+        ClusterHealth cluster = peers.assessHealth().toClusterHealth();
+        if (raft.listPresumedVoterIds().contains(replicaId)) {
+            return cluster;
+        }
+        ClusterHealth.Voter own = new ClusterHealth.Voter(
+                replicaId,
+                raft.isServing() ? peers.getOwnHealth().slowness() : ClusterHealth.Condition.CATCHING_UP,
+                peers.getOwnHealth().lagMs(),
+                true,
+                cluster.acceptsFills());
+        return new ClusterHealth(cluster.availability(), cluster.action(), List.of(own));
     }
 
     @Override
     public Role describeRole(RaftStatus status) {
+        if (!raft.isVoter()) {
+            return status.serving() ? Role.LEARNER : Role.RECOVERING;
+        }
         if (status.voterState() != VoterState.ACTIVE) {
             return Role.RECOVERING;
         }
@@ -147,6 +181,8 @@ final class VoterRole implements ReplicaRole {
                         .toList());
             } else if (request instanceof Request.TransferLeadership transfer) {
                 return transferLeadership(transfer.replicaId());
+            } else if (request instanceof Request.ChangeMembership change) {
+                return changer.advanceChange(change.change());
             } else {
                 throw new IllegalArgumentException(request + " is not an operator's request");
             }

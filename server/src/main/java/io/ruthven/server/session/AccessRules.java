@@ -53,7 +53,7 @@ public final class AccessRules {
         if (request instanceof Request.SubscribeToLog
                 || request instanceof Request.GetReadIndex
                 || request instanceof Request.RequestCheckpoint) {
-            return role == Role.LEARNER;
+            return role.isReplica();
         }
         if (request instanceof Request.FetchFile fetch && fetch.name().startsWith(SealedFileNames.SLICES + "/")) {
             return role == Role.SHARD;

@@ -20,7 +20,13 @@ final class ControlAudit {
         }
         return (response, onCopied) -> {
             String outcome = response instanceof Failure failure ? "refused: " + failure.message() : "accepted";
-            LOG.info("Principal {} issued {}, {}", principal.name(), request, outcome);
+            // A change is repeated while it waits, and Raft logs its entry.
+            boolean isWaiting = request instanceof Request.ChangeMembership
+                    && response instanceof Failure failure
+                    && failure.code().isRetryable();
+            if (!isWaiting) {
+                LOG.info("Principal {} issued {}, {}", principal.name(), request, outcome);
+            }
             responder.respond(response, onCopied);
         };
     }

@@ -46,7 +46,7 @@ final class Forwarder {
     /** Does the same for a request other than a submission. */
     @Nullable
     RequestConnection selectRoute(Request request) {
-        return request instanceof Request.TransferLeadership
+        return request instanceof Request.TransferLeadership || request instanceof Request.ChangeMembership
                 ? connectToLeader(owner.getNotice().term())
                 : null;
     }

@@ -1,6 +1,9 @@
 package io.ruthven.server.session;
 
+import io.ruthven.protocol.handshake.HandshakeMessage;
+import io.ruthven.protocol.wire.ClusterDirectory;
 import io.ruthven.protocol.wire.Frame;
+import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Response.LeaderNotice;
 import io.ruthven.runtime.Clock;
 import io.ruthven.runtime.Connection;
@@ -15,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** An event loop of a replica with its client connections, and what their submissions share. */
 public final class SessionLoop extends RequestLoop {
@@ -33,6 +37,7 @@ public final class SessionLoop extends RequestLoop {
 
     private boolean isHeartbeatScheduled;
     private LeaderNotice notice = new LeaderNotice(0, 0, false);
+    private @Nullable ClusterDirectory directory;
 
     public SessionLoop(EventLoop loop, Clock clock, Sequencer sequencer, Supplier<List<BitSet>> gatewaySources) {
         super(loop, clock);
@@ -52,6 +57,7 @@ public final class SessionLoop extends RequestLoop {
         Session session = new Session(this, connection, principal, protocolVersion);
         if (receivesNotices) {
             noticeReceivers.add(session);
+            sendDirectory(session);
             session.sendResponse(Frame.NOTICE_ID, notice);
         }
         return session;
@@ -82,8 +88,19 @@ public final class SessionLoop extends RequestLoop {
         noticeReceivers.remove(session);
     }
 
-    private void broadcastNotice(LeaderNotice current) {
-        notice = current;
-        noticeReceivers.forEach(session -> session.onNotice(current));
+    private void broadcastNotice(Response received) {
+        if (received instanceof LeaderNotice current) {
+            notice = current;
+            noticeReceivers.forEach(session -> session.onNotice(current));
+        } else {
+            directory = (ClusterDirectory) received;
+            noticeReceivers.forEach(this::sendDirectory);
+        }
+    }
+
+    private void sendDirectory(Session session) {
+        if (directory != null && session.protocolVersion >= HandshakeMessage.DIRECTORY_VERSION) {
+            session.sendResponse(Frame.NOTICE_ID, directory);
+        }
     }
 }

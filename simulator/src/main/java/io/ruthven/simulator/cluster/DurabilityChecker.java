@@ -15,7 +15,7 @@ import java.util.function.Predicate;
  * Recovers copies of the disks as if every machine lost power at this instant. A response that precedes its write is
  * then found without a real power loss within that fraction of a millisecond.
  */
-record DurabilityChecker(List<SimulatedReplica> replicas) {
+record DurabilityChecker(VoterRoster roster) {
     void checkCommit(LogEntry entry) {
         long index = entry.index();
         requireMajority(
@@ -33,7 +33,8 @@ record DurabilityChecker(List<SimulatedReplica> replicas) {
 
     /** A bad disk counts as durable, because it may have lost a write that it confirmed. */
     private void requireMajority(String subject, Predicate<RaftLog> isDurable) {
-        int majority = replicas.size() / 2 + 1;
+        List<SimulatedReplica> replicas = roster.listPossibleVoters();
+        int majority = roster.getMinQuorumSize();
         long diskCount = replicas.stream()
                 .filter(replica -> replica.hasBadDisk() || isDurable.test(recoverLog(replica)))
                 .limit(majority)

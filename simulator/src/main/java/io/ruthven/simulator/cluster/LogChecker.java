@@ -3,6 +3,7 @@ package io.ruthven.simulator.cluster;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.EntryType;
 import io.ruthven.consensus.LogEntry;
+import io.ruthven.consensus.Membership;
 import io.ruthven.consensus.RaftRole;
 import io.ruthven.consensus.RaftStatus;
 import io.ruthven.protocol.ByteReader;
@@ -33,13 +34,15 @@ final class LogChecker {
     private static final int DURABILITY_CHECK_INTERVAL = 16;
 
     private final DurabilityChecker durability;
+    private final VoterRoster roster;
     private final ReferenceModel model;
     private final Trace trace;
     private final List<Commit> commits = new ArrayList<>();
     private final Map<Long, UUID> leadersByTerm = new HashMap<>();
 
-    LogChecker(ReferenceModel model, Trace trace, DurabilityChecker durability) {
-        this.durability = durability;
+    LogChecker(ReferenceModel model, Trace trace, VoterRoster roster) {
+        this.roster = roster;
+        durability = new DurabilityChecker(roster);
         this.model = model;
         this.trace = trace;
     }
@@ -81,6 +84,9 @@ final class LogChecker {
                         entry.payload(),
                         (buffer, offset, length, principal) ->
                                 applyCommands(new ByteReader(buffer, offset, length), skippedPositions));
+            }
+            if (entry.type() == EntryType.VOTERS) {
+                roster.onCommitted(Membership.decodeEntry(entry));
             }
             commits.add(new Commit(entry, replicaTerm, model.getPosition(), skippedPositions));
             if (entry.index() % DURABILITY_CHECK_INTERVAL == 0) {

@@ -3,6 +3,7 @@ package io.ruthven.simulator.cluster;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.client.config.ClusterProperties;
 import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.client.config.ShardAddress;
@@ -64,6 +65,7 @@ public final class SimulatedCluster {
 
     private final List<LearnerAddress> learnerAddresses = new ArrayList<>();
     private final List<SimulatedReplica> learners = new ArrayList<>();
+    private final VoterRoster roster = new VoterRoster(replicas, learners, addresses, learnerAddresses);
     private final ShardTopology topology;
     private final List<SimulatedShardServer> shards = new ArrayList<>();
     private PrincipalRegistry principals = PrincipalRegistry.EMPTY.withToken(
@@ -93,7 +95,7 @@ public final class SimulatedCluster {
         this.checkpointCommandCount = checkpointCommandCount;
         trace = new Trace(scheduler);
         network = new Network(scheduler, AnswerChecker::checkFrame);
-        logChecker = new LogChecker(model, trace, new DurabilityChecker(replicas));
+        logChecker = new LogChecker(model, trace, roster);
         answerChecker = new AnswerChecker(model, trace);
         for (int id = 1; id <= voterCount; id++) {
             String host = SimulatedReplica.formatHost(id);
@@ -161,9 +163,21 @@ public final class SimulatedCluster {
         return added;
     }
 
+    /** Starts learners with a voter's credential, restarts each voter with their addresses, and waits for all. */
+    public List<SimulatedReplica> addFutureVoters(int count) {
+        roster.allowChanges();
+        List<SimulatedReplica> added = addLearners(count);
+        for (SimulatedReplica voter : replicas) {
+            voter.restart();
+            awaitHealthyReplicas();
+        }
+        added.forEach(learner -> runUntil("the learners to catch up", learner::isHealthy));
+        return added;
+    }
+
     /** Issues or revokes a learner's credential, which is all that the voters know of it. */
     public void setLearnerRegistered(int id, boolean isRegistered) {
-        Principal principal = Principal.ofLearner(id);
+        Principal principal = roster.allowsChanges() ? Principal.ofReplica(id) : Principal.ofLearner(id);
         principals = principals.withoutCredentials(principals.getCredentials(principal.name()));
         if (isRegistered) {
             principals = principals.withToken(principal, new Token(principal.name()));
@@ -172,6 +186,10 @@ public final class SimulatedCluster {
 
     public List<SimulatedReplica> getLearners() {
         return Collections.unmodifiableList(learners);
+    }
+
+    public VoterRoster getRoster() {
+        return roster;
     }
 
     public ShardTopology getTopology() {
@@ -238,7 +256,7 @@ public final class SimulatedCluster {
     }
 
     public void awaitHealthyReplicas() {
-        for (SimulatedReplica replica : replicas) {
+        for (SimulatedReplica replica : List.copyOf(replicas)) {
             runUntil("every replica to be ACTIVE and repaired", replica::isHealthy);
             replica.updateDiskCondition();
         }
@@ -297,7 +315,8 @@ public final class SimulatedCluster {
 
     /** A principal's token is its name. */
     ClusterConfig createConfig(String principalName) {
-        return ClusterConfig.of(addresses, List.copyOf(learnerAddresses), topology, new Token(principalName));
+        ClusterProperties properties = roster.createProperties(topology);
+        return ClusterConfig.of(() -> properties, new Token(principalName));
     }
 
     ReplicaSettings createSettings() {

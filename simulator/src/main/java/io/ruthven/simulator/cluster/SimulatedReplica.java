@@ -65,6 +65,7 @@ public final class SimulatedReplica {
     /** What to count once the replica has recovered from its bad disk; null while the disk is trusted. */
     private @Nullable Counter pendingRecovery;
 
+    private boolean isRetired;
     private boolean damageDetected;
     private long appliedIndex;
 
@@ -118,7 +119,9 @@ public final class SimulatedReplica {
     }
 
     public boolean isActive() {
-        return process.isRunning() && status != null && status.voterState() == VoterState.ACTIVE;
+        return process.isRunning()
+                && status != null
+                && (status.voterState() == VoterState.ACTIVE || (status.serving() && isLearner()));
     }
 
     /** Returns whether the replica is ACTIVE and repairs no file. */
@@ -166,9 +169,14 @@ public final class SimulatedReplica {
 
     /** Starts a process, unless one is running. */
     public void start() {
-        if (!process.isRunning()) {
+        if (!process.isRunning() && !isRetired) {
             startProcess();
         }
+    }
+
+    void retire() {
+        isRetired = true;
+        kill();
     }
 
     /** Tells the running process whether its heap is nearly full. */

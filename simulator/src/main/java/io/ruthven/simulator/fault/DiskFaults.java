@@ -191,16 +191,16 @@ final class DiskFaults {
     }
 
     private boolean mayDamage(SimulatedReplica replica) {
-        if (replica.isLearner()) {
+        if (replica.isLearner() && !cluster.getRoster().allowsChanges()) {
             return true;
         }
         return forcedQuorum.isDone()
                 && (replica.hasBadDisk()
-                        || countBadDisks() < cluster.getReplicas().size() / 2);
+                        || countBadDisks() < cluster.getRoster().getToleratedDiskCount());
     }
 
     private long countBadDisks() {
-        return cluster.getReplicas().stream()
+        return cluster.getRoster().listPossibleVoters().stream()
                 .filter(SimulatedReplica::hasBadDisk)
                 .count();
     }

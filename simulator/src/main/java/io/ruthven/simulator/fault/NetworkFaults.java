@@ -45,6 +45,10 @@ final class NetworkFaults {
                 .forEach(side::add);
         cluster.isolateReplicas(side);
         int version = scheduleHealing(durationNs);
+        if (cluster.getRoster().allowsChanges()) {
+            // With its learners, this side may be the majority of a list that has not committed yet.
+            return true;
+        }
         SimulatedClient probe = cluster.startClient(FaultInjector.SHORT_LIVED_CLIENT.withReplica(target.getId()));
         Command command = cluster.getRandom().nextBoolean()
                 ? workload.getGenerator().createFill()

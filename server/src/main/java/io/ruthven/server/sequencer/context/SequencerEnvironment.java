@@ -8,12 +8,13 @@ import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
 import io.ruthven.server.learner.LearnerEnvironment;
 import io.ruthven.server.settings.ReplicaSettings;
+import io.ruthven.server.store.PeerFileSources;
 import io.ruthven.server.store.StateStore;
 import io.ruthven.server.store.StoreHost;
 import io.ruthven.storage.log.SegmentedLog;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 
 /** What a sequencer is built from. */
 public record SequencerEnvironment(
@@ -26,11 +27,9 @@ public record SequencerEnvironment(
         SegmentedLog log,
         ByteBuffer resumeMemory,
         Function<StoreHost, StateStore> storeFactory,
+        PeerFileSources fileSources,
+        IntPredicate hasVoterCredential,
         ReplicaListener listener) {
-    public List<Integer> voterIds() {
-        return config.getReplicaIds();
-    }
-
     /** Throws if this replica could never start the configured cluster. */
     public ShardTopology getShardTopology() {
         int maxVersion = settings.maxStateMachineVersion();

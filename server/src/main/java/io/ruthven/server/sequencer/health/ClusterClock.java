@@ -43,20 +43,31 @@ public final class ClusterClock {
     }
 
     private final Clock clock;
-    private final PeerClock[] peers;
-    private final int majority;
-    private final long[] readings;
     private final long startOffsetMicros;
+    private PeerClock[] peers = {};
+    private int majority;
+    private long[] readings = {};
     private long offsetMicros;
     private long skewMicros;
 
     public ClusterClock(Clock clock, List<Integer> peerIds, int majority) {
         this.clock = clock;
-        this.peers = peerIds.stream().map(PeerClock::new).toArray(PeerClock[]::new);
-        this.majority = majority;
-        this.readings = new long[peers.length + 1];
+        setPeers(peerIds, majority);
         this.offsetMicros = -getMonotonicMicros();
         this.startOffsetMicros = clock.getEpochMicros() + offsetMicros;
+    }
+
+    /** Keeps the samples of the peers that remain. */
+    public void setPeers(List<Integer> peerIds, int newMajority) {
+        PeerClock[] previous = peers;
+        peers = peerIds.stream()
+                .map(id -> Arrays.stream(previous)
+                        .filter(peer -> peer.peerId == id)
+                        .findFirst()
+                        .orElseGet(() -> new PeerClock(id)))
+                .toArray(PeerClock[]::new);
+        majority = newMajority;
+        readings = new long[peers.length + 1];
     }
 
     public void addSample(int peerId, long epochMicros) {

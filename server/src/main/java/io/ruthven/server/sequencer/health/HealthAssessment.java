@@ -65,16 +65,30 @@ public record HealthAssessment(
         if (describeBlockedLeader().isEmpty()) {
             return List.of();
         }
-        boolean isCommitStalled = getStatus(leaderId).stall() == Stall.COMMIT;
         return listOtherVoters(leaderId, HealthAssessment::isCurrent).stream()
                 .filter(id -> !getTopology().refusesConnections(id))
-                .filter(id -> !isCommitStalled
+                .filter(id -> !isCommitStalled()
                         || (canStoreEntries(id)
                                 && isMajority(voterIds.stream()
                                         .filter(peerId -> canStoreEntries(peerId)
                                                 && getTopology().isWorking(id, peerId))
                                         .toList())))
                 .toList();
+    }
+
+    /** Requires a leader. */
+    boolean isCommitStalled() {
+        return getStatus(leaderId).stall() == Stall.COMMIT;
+    }
+
+    /** Returns whether the follower is current, accepts connections, and reaches a majority that stores entries. */
+    boolean canLeadAtOnce(int id) {
+        return statuses.containsKey(id)
+                && isCurrent(getStatus(id))
+                && !getTopology().refusesConnections(id)
+                && isMajority(listVoters(HealthAssessment::storesEntries).stream()
+                        .filter(peerId -> getTopology().isPrompt(id, peerId))
+                        .toList());
     }
 
     /** Returns why commands that add data must be refused, or null. */

@@ -29,6 +29,7 @@ final class DialProbe {
     private final EventLoop loop;
     private final int peerId;
     private volatile boolean isPeerConnected;
+    private volatile boolean isStopped;
     private volatile int failureCount;
 
     /** {@code loop} is not the sequencer's, which a TLS handshake would delay. */
@@ -42,6 +43,10 @@ final class DialProbe {
         loop.execute(() -> loop.schedule(RETRY_INTERVAL_NS, this::startAttempt));
     }
 
+    void stop() {
+        isStopped = true;
+    }
+
     /** A peer without a consensus link is not probed, so that its downtime does not count against it afterwards. */
     void setPeerConnected(boolean isConnected) {
         isPeerConnected = isConnected;
@@ -52,7 +57,10 @@ final class DialProbe {
     }
 
     private void startAttempt() {
-        if (isPeerConnected) {
+        if (isStopped) {
+            return;
+        }
+        if (isPeerConnected && environment.config().hasAddress(peerId)) {
             Handler handler = new Handler();
             handler.attempt = environment.dialer().connect(loop, peerId, Purpose.BULK, null, handler);
             loop.schedule(TIMEOUT_NS, () -> handler.onClosed("the handshake timed out"));

@@ -1,43 +1,40 @@
 package io.ruthven.server.sequencer.peer;
 
 import io.ruthven.consensus.RaftNode;
+import io.ruthven.consensus.VoterChanges;
 import io.ruthven.protocol.wire.ClusterHealth.Condition;
 import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.server.sequencer.context.SequencerEnvironment;
+import io.ruthven.server.sequencer.health.ClusterView;
 import io.ruthven.server.sequencer.health.HealthAssessment;
+import io.ruthven.server.sequencer.health.HealthHistory;
+import io.ruthven.server.sequencer.health.LeadershipPolicy;
 import io.ruthven.server.sequencer.health.ResourcePressure;
-import io.ruthven.server.sequencer.health.StallDetector;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Acts on the {@link HealthAssessment}: a leader that is stalled, unreachable, slow or near a limit hands over, or else refuses growth. */
+/** Acts on the {@link HealthAssessment}: a leader hands over as the {@link LeadershipPolicy} decides, or else refuses growth near a limit. */
 public final class HealthMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(HealthMonitor.class);
 
     /** A failed transfer blocks proposals for one quorum timeout, and an end of day must commit between two. */
     private static final int QUORUM_TIMEOUTS_PER_TRANSFER = 5;
 
-    /**
-     * Only leading tests a voter's link. If another leader's link was too slow this recently, the load exceeds both
-     * links, and a further handover would not help.
-     */
-    private static final long LINK_BACKOFF_NS = 600_000_000_000L;
-
     private final int ownId;
     private final boolean hasFewCores;
     private final long transferIntervalNs;
     private final RaftNode raft;
     private final Peers peers;
+    private final HealthHistory history;
     private final Supplier<ResourcePressure> ownPressure;
     private @Nullable Failure followerRefusal;
     private Condition slowness = Condition.HEALTHY;
     private boolean isCpuContended;
     private boolean isOwnLinkDelayed;
     private long nextTransferNs;
-    private long nextLinkTransferNs;
     private int transferCount;
 
     public HealthMonitor(
@@ -50,7 +47,11 @@ public final class HealthMonitor {
         transferIntervalNs =
                 QUORUM_TIMEOUTS_PER_TRANSFER * environment.settings().raft().quorumTimeoutNs();
         nextTransferNs = environment.platform().getClock().getMonotonicNs();
-        nextLinkTransferNs = nextTransferNs;
+        history = new HealthHistory(ownId);
+    }
+
+    public HealthHistory getHistory() {
+        return history;
     }
 
     /** Returns why this leader must refuse commands that add data, or null. */
@@ -77,38 +78,37 @@ public final class HealthMonitor {
         HealthAssessment assessment = peers.assessHealth();
         raft.setSlow(
                 ownId, slowness != Condition.HEALTHY || assessment.getTopology().refusesConnections(ownId));
-        if (raft.canPropose() && nowNs - nextTransferNs >= 0 && tryReplaceBlockedLeader(assessment)) {
-            nextTransferNs = nowNs + transferIntervalNs;
-        }
-        if (assessment.voterIds().stream()
-                .anyMatch(id -> id != ownId && assessment.getCondition(id) == Condition.SLOW_LINK)) {
-            nextLinkTransferNs = nowNs + LINK_BACKOFF_NS;
-        }
+        history.recordAssessment(assessment, nowNs);
         followerRefusal =
                 raft.isLeader() && ownPressure.get() == ResourcePressure.NONE ? assessment.findRefusal() : null;
-        Condition condition = assessment.getCondition(ownId);
-        boolean isBackingOff =
-                nowNs - nextTransferNs < 0 || (condition == Condition.SLOW_LINK && nowNs - nextLinkTransferNs < 0);
-        if (condition != Condition.HEALTHY
-                && raft.canPropose()
-                && !isBackingOff
-                && tryTransfer(assessment.listSuccessors())) {
-            LOG.warn("Transferring leadership because of this replica's condition {}", condition.getLabel());
+        if (raft.canPropose() && tryHandOver(LeadershipPolicy.decide(createView(assessment, nowNs)))) {
             nextTransferNs = nowNs + transferIntervalNs;
         }
     }
 
-    private boolean tryReplaceBlockedLeader(HealthAssessment assessment) {
-        List<Integer> successorIds = assessment.listSuccessorsOfBlockedLeader();
-        if (successorIds.isEmpty()) {
-            return false;
+    private ClusterView createView(HealthAssessment assessment, long nowNs) {
+        VoterChanges changes = raft.findVoterChanges();
+        return history.createView(
+                assessment,
+                peers.findSites(assessment.voterIds()),
+                changes != null && changes.isCommitted() ? raft.getMembership().preferredSite() : "",
+                nowNs - nextTransferNs < 0,
+                nowNs);
+    }
+
+    private boolean tryHandOver(LeadershipPolicy.Decision decision) {
+        boolean isStarted = switch (decision.action()) {
+            case STAY -> false;
+            case TRANSFER -> raft.transferLeadership(selectSuccessor(decision.successorIds()));
+            case RESIGN -> {
+                raft.resignLeadership(selectSuccessor(decision.successorIds()), "no entry commits");
+                yield true;
+            }
+        };
+        if (isStarted) {
+            LOG.warn("Giving up the leadership: {}", decision.reason());
         }
-        LOG.warn("Giving up the leadership: {}", assessment.describeBlockedLeader());
-        if (peers.getStallDetector().getStall() != StallDetector.Stall.COMMIT) {
-            return tryTransfer(successorIds);
-        }
-        raft.resignLeadership(selectSuccessor(successorIds), "no entry commits");
-        return true;
+        return isStarted;
     }
 
     private void publishSlowness(Condition current) {
@@ -125,10 +125,6 @@ public final class HealthMonitor {
             isCpuContended = isContended;
             raft.setCpuContended(isContended);
         }
-    }
-
-    private boolean tryTransfer(List<Integer> successorIds) {
-        return !successorIds.isEmpty() && raft.transferLeadership(selectSuccessor(successorIds));
     }
 
     /** Successive calls try the successors in turn. */

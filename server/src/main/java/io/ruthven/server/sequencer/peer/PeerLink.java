@@ -1,5 +1,6 @@
 package io.ruthven.server.sequencer.peer;
 
+import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.transport.DialHandler;
 import io.ruthven.client.transport.Dialer;
 import io.ruthven.consensus.RaftHost;
@@ -27,8 +28,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The one consensus connection to a peer, which the replica with the lower ID dials. Beside Raft messages it carries
- * a periodic {@link PeerStatus}, whose absence exposes a half-open connection.
+ * The one consensus connection to a peer. The replica with the lower ID dials it, and after a delay also the other, which
+ * may be a voter that the first does not know of. Beside Raft messages it carries a periodic {@link PeerStatus}, whose absence exposes a half-open connection.
  */
 public final class PeerLink implements DialHandler {
     private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
@@ -59,13 +60,17 @@ public final class PeerLink implements DialHandler {
     /** A second process with the peer's ID dials every tick, so it has stopped after this many without an attempt. */
     private static final int DUPLICATE_TIMEOUT_TICKS = 20;
 
+    /** Gives the replica with the lower ID time to dial first. */
+    private static final int REVERSE_DIAL_DELAY_TICKS = 2;
+
     private final int ownId;
     private final int peerId;
     private final Clock clock;
     private final DialProbe probe;
     private final RaftNode raft;
     private final EventLoop loop;
-    private final @Nullable Dialer dialer;
+    private final Dialer dialer;
+    private final ClusterConfig config;
     private final Supplier<PeerStatus> ownStatus;
     private final ClusterClock clusterClock;
     private final ByteWriter frame = new ByteWriter();
@@ -87,6 +92,11 @@ public final class PeerLink implements DialHandler {
     /** The shortest round trip of this connection, which is due to distance; {@link Long#MAX_VALUE} before the first. */
     private long minRoundTripMs;
 
+    private boolean isRequired = true;
+    private boolean mayDialLowerId;
+    private boolean isStopped;
+    private boolean hasDialed;
+    private int closedTickCount;
     private int silentTickCount;
     private int lateStatusCount;
     private int delayedTickCount;
@@ -105,7 +115,8 @@ public final class PeerLink implements DialHandler {
         ownId = environment.replicaId();
         clock = environment.platform().getClock();
         loop = environment.loop();
-        dialer = ownId < peerId ? environment.dialer() : null;
+        dialer = environment.dialer();
+        config = environment.config();
         this.ownStatus = ownStatus;
         this.clusterClock = clusterClock;
     }
@@ -170,8 +181,23 @@ public final class PeerLink implements DialHandler {
         maintainConnection();
     }
 
+    /** Requires that the link is not open. */
+    void stop() {
+        isStopped = true;
+        probe.stop();
+    }
+
+    /** A link that is not required lasts as long as its connection. */
+    void setDialPolicy(boolean isLinkRequired, boolean mayDialLower) {
+        isRequired = isLinkRequired;
+        mayDialLowerId = mayDialLower;
+    }
+
     /** Dials, or sends a peer status, now and after every interval. */
     private void maintainConnection() {
+        if (isStopped) {
+            return;
+        }
         duplicateTicksLeft = Math.max(0, duplicateTicksLeft - 1);
         if (isOpen() && ++silentTickCount > MAX_SILENT_TICKS) {
             onClosed("no frame for " + MAX_SILENT_TICKS * TICK_INTERVAL_NS / 1_000_000 + " ms");
@@ -186,7 +212,9 @@ public final class PeerLink implements DialHandler {
             raft.onPeerSaturated(peerId);
         }
 
-        if (!isOpen() && dialer != null) {
+        closedTickCount = isOpen() ? 0 : Math.min(closedTickCount, REVERSE_DIAL_DELAY_TICKS) + 1;
+        boolean isOwnTurn = ownId < peerId || (mayDialLowerId && closedTickCount > REVERSE_DIAL_DELAY_TICKS);
+        if (!isOpen() && isRequired && isOwnTurn && config.hasAddress(peerId)) {
             dialAttempt = dialer.connect(loop, peerId, Purpose.CONSENSUS, raft.getFinalClusterId(), this);
         }
         sendPeerStatus();
@@ -200,7 +228,14 @@ public final class PeerLink implements DialHandler {
             accepted.close();
             return this;
         }
+        if (ownId < peerId && connection != null && hasDialed) {
+            // Both have dialed, and the peer takes this replica's connection. If that is dead, it closes within
+            // seconds.
+            accepted.close();
+            return this;
+        }
         onClosed("the peer opened a new connection");
+        hasDialed = false;
         startConnection(accepted);
         return this;
     }
@@ -219,6 +254,7 @@ public final class PeerLink implements DialHandler {
 
     @Override
     public void onAuthenticated(Connection dialed, Welcome welcome) {
+        hasDialed = true;
         startConnection(dialed);
     }
 
@@ -272,7 +308,7 @@ public final class PeerLink implements DialHandler {
         }
     }
 
-    private boolean isOpen() {
+    boolean isOpen() {
         return dialAttempt != null || connection != null;
     }
 

@@ -67,7 +67,7 @@ class HealthAssessmentTest {
                 .containsExactly(expected, expected, true);
     }
 
-    private static PeerStatus createStatus(String kind) {
+    static PeerStatus createStatus(String kind) {
         VoterState state = Map.of("recovering", VoterState.RECOVERING, "damaged", VoterState.DAMAGED)
                 .getOrDefault(kind, VoterState.ACTIVE);
         Condition slowness = Map.of("slow", Condition.SLOW_DISK, "lagging", Condition.LAGGING)

@@ -1,0 +1,67 @@
+# Changing the voters: the implementation
+
+`voter-changes.md` has the model-checked rules V1 to V10. This entry has what the model does not say.
+
+## Where a starting replica finds its list
+
+The model reads the list from the log or the checkpoint. The product elects before either is read: a voter with the longest log and a
+corrupt checkpoint must be able to win, because nobody else can, and only a leader gets it a new checkpoint.
+
+| Option | Result |
+| --- | --- |
+| Campaign only once the checkpoint has loaded | That deadlock, and every election after a full restart waits for the load |
+| Scan the log on demand, as `LastJoins` does | An asynchronous "unknown" state in every quorum, and a cold read of 1 MiB per JOIN. Still needs the checkpoint |
+| **Log recovery keeps the `VOTERS` entries, and the hard state the last committed list** | Synchronous. Costs one hard state write per change |
+
+Compaction runs on another thread than the hard state write, so `SegmentedLog` skips a compaction while such a write is pending. A committed list that is
+newer than a damaged log is safe: its candidate loses to every intact voter that stored the entry.
+
+## An empty disk
+
+`voter add` rewrites the configuration, so an empty disk may be configured with {2, 3, 4} while it receives a log that begins under {1, 2, 3}. It would
+campaign under a list that its prefix never had. The envelope's hash of the list decides: a sender with a logged list sends 0, and the disk then has no list until
+it receives one. Otherwise the hashes are compared as in 0.3.0, so the wire format did not change and a rolling upgrade needs no negotiation.
+I first planned to log the first list as a baseline entry. It gains nothing: it can be truncated too, and then the configuration is still the first list.
+
+## Restore
+
+A checkpoint is sealed and identical everywhere, so a restore cannot edit its list, and an empty disk of the new cluster downloads it. An override in the hard
+state would miss that disk. Each list therefore names its cluster, and that of another cluster is void.
+
+## From learner to voter
+
+V5 wants a learner to vote before it has seen its addition, but `LearnerNode` has no term and holds only committed entries.
+
+| Option | Result |
+| --- | --- |
+| Every learner runs a `RaftNode` that its source feeds | Exact, but changes every learner's damaged flag, hard state and contradiction check |
+| Restart the process as a voter | Minutes of loading at full size, and V4 counts only the incarnation that caught up |
+| Switch in the process, and switch back if the addition is abandoned | The log may then hold uncommitted entries, which a learner treats as a contradiction |
+| **Switch in the process, for good** | The leader feeds any connected replica outside its list with committed entries, which V6 allows |
+
+The last option also tells a removed voter of its removal, and keeps it serving reads until its clients have left. The trigger is an incoming consensus connection, so it works
+with an old disk and an old configuration. The lower ID used to dial; a lagging voter does not know the higher one, so now the higher dials too, after 200 ms.
+
+A consensus connection can propose any command, so it still needs the role `replica`. Authorizing by the list would break V5. `learner add --can-vote` saves one distribution of the registry.
+
+## Addresses are not in the log
+
+The registry must reach every replica anyway, and the configuration travels with it. In the log, addresses would need a command for each move, would be wrong after a restore, and would defeat
+proxies. Each replica instead pushes the list from its log and the addresses from its file. Protocol version 3 was unreleased, so the notice costs no round trip and no probe.
+
+## The number of reports
+
+It is a field of Genesis from version 4 on. A command of its own would have shifted every position. No change leads to or from one voter, so only a restore changes it, and that logs a Genesis.
+
+## What the simulator found
+
+| Seeds of the first 250 | Cause | Fix |
+| --- | --- | --- |
+| 14 | A learner that switched during a checkpoint download forgot its applied index, and loaded its own older checkpoint | `LearnerProgress` carries the index |
+| 1 | After an abandoned addition, the learner's list lacked the new leader, which does not dial it either | A replica without a leader dials the peers of its peers |
+
+## Sites
+
+`LeadershipPolicy` has the decisions that were in `HealthMonitor`, and the preference. Those of `Leader` (stalled disk, replay) stay in `consensus`, which must make them without statuses.
+Without a minimum time as the leader, the preference would hand the leadership back to a voter that had just given it up to stop.
+The leader does not yet move to the site nearest a majority when no site is preferred: statuses carry round trips with the distance already subtracted.

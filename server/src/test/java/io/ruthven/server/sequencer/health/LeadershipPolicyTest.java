@@ -1,0 +1,54 @@
+package io.ruthven.server.sequencer.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Replica 1 leads in site far. Replicas 2 and 3 are in site east. */
+class LeadershipPolicyTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            # voters        | preferred | healthy s | leading s | since a slow leader, s | successors
+            ok ok ok        | east      | 60        | 5         | 600                    | [2, 3]
+            ok down ok      | east      | 60        | 5         | 600                    | [3]
+            ok lagging ok   | east      | 60        | 5         | 600                    | [3]
+            ok ok ok        | ''        | 60        | 5         | 600                    | []
+            ok ok ok        | far       | 60        | 5         | 600                    | []
+            ok ok ok        | east      | 59        | 5         | 600                    | []
+            ok ok ok        | east      | 60        | 4         | 600                    | []
+            ok ok ok        | east      | 60        | 5         | 599                    | []
+            slow ok ok      | far       | 0         | 0         | 0                      | [2, 3]
+            """)
+    void selectsSuccessors(
+            String voters,
+            String preferredSite,
+            long healthySeconds,
+            long leadingSeconds,
+            long sinceSlowLeaderSeconds,
+            String expectedIds) {
+        Map<Integer, PeerStatus> statuses = new HashMap<>();
+        List<String> kinds = List.of(voters.split(" "));
+        for (int index = 0; index < kinds.size(); index++) {
+            if (!kinds.get(index).equals("down")) {
+                statuses.put(index + 1, HealthAssessmentTest.createStatus(kinds.get(index)));
+            }
+        }
+        long healthyNs = TimeUnit.SECONDS.toNanos(healthySeconds);
+        ClusterView view = new ClusterView(
+                new HealthAssessment(List.of(1, 2, 3), statuses, 1, true),
+                Map.of(1, "far", 2, "east", 3, "east"),
+                preferredSite,
+                Map.of(2, healthyNs, 3, healthyNs),
+                TimeUnit.SECONDS.toNanos(leadingSeconds),
+                false,
+                Long.MAX_VALUE,
+                TimeUnit.SECONDS.toNanos(sinceSlowLeaderSeconds));
+
+        assertThat(LeadershipPolicy.decide(view).successorIds()).hasToString(expectedIds);
+    }
+}

@@ -1,0 +1,126 @@
+package io.ruthven.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.protocol.wire.MembershipChange;
+import io.ruthven.simulator.cluster.SimulatedCluster;
+import io.ruthven.simulator.cluster.SimulatedReplica;
+import io.ruthven.simulator.trace.Counter;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The voters 1 to 5 are in the sites east, east, west, west and far. Standby 6 is in west, and standby 7 in far. */
+class SiteScenarioTest {
+    private static final List<String> SITES = List.of("east", "east", "west", "west", "far", "west", "far");
+
+    private final Scenario scenario = new Scenario(5);
+    private final SimulatedCluster cluster = scenario.cluster;
+    private final RuthvenClient operator = scenario.client.getUncheckedClient();
+    private List<SimulatedReplica> replicas = List.of();
+
+    /** F51. */
+    @Test
+    void leaderReturnsToThePreferredSiteWhileOneOfItsVotersIsMissing() {
+        configureSites(0);
+        preferSiteAndLeadFrom("east", 1);
+        List.of(getReplica(1), getReplica(2)).forEach(SimulatedReplica::kill);
+        scenario.commitFills(1);
+        getReplica(2).start();
+
+        cluster.runFor(Duration.ofSeconds(55));
+        assertThat(getLeaderId()).isGreaterThan(2);
+        cluster.runFor(Duration.ofSeconds(10));
+        assertThat(getLeaderId()).isEqualTo(2);
+    }
+
+    /** F51. */
+    @Test
+    void preferenceDoesNotUndoTheHandoverOfASlowLeader() {
+        configureSites(0);
+        preferSiteAndLeadFrom("far", 5);
+        getReplica(5)
+                .getProcess()
+                .throttleThreads("sequencer", Duration.ofMillis(35).toNanos());
+        cluster.runUntil(
+                "the handover",
+                () -> cluster.findLeader().filter(leader -> leader.getId() != 5).isPresent());
+        cluster.runFor(Duration.ofMillis(500));
+        getReplica(5).getProcess().throttleThreads("sequencer", 0);
+        long electionCount = countElections();
+
+        cluster.runFor(Duration.ofSeconds(75));
+        assertThat(countElections()).isEqualTo(electionCount);
+    }
+
+    @Test
+    void standbyOfTheSameSiteReplacesASilentVoterWhoseReturnChangesNothing() {
+        configureSites(2);
+        getReplica(5).losePower();
+        cluster.runFor(Duration.ofSeconds(1));
+        assertThat(listVoterIds()).containsExactly(1, 2, 3, 4, 5);
+
+        cluster.runFor(Duration.ofSeconds(3));
+        assertThat(listVoterIds()).containsExactly(1, 2, 3, 4, 7);
+        long electionCount = countElections();
+        getReplica(5).start();
+        cluster.runFor(Duration.ofSeconds(3));
+        scenario.commitFills(1);
+
+        assertThat(listVoterIds()).containsExactly(1, 2, 3, 4, 7);
+        assertThat(countElections()).isEqualTo(electionCount);
+    }
+
+    /** A third voter in west would make the loss of that site an outage. */
+    @Test
+    void standbysKeepTheSpreadWhenASiteIsLost() {
+        configureSites(2);
+        List.of(getReplica(1), getReplica(2)).forEach(SimulatedReplica::losePower);
+        cluster.runFor(Duration.ofSeconds(8));
+        scenario.commitFills(1);
+
+        assertThat(listVoterIds()).containsExactly(2, 3, 4, 5, 7);
+    }
+
+    @Test
+    void nextLeaderCompletesAnInterruptedReplacement() {
+        configureSites(2);
+        cluster.awaitResult(operator.transferLeadership(1));
+        getReplica(3).losePower();
+        cluster.runUntil("the addition", () -> listVoterIds().contains(6));
+        getReplica(1).restart();
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(listVoterIds()).containsExactly(1, 2, 4, 5, 6);
+    }
+
+    private void configureSites(int standbyAfterSeconds) {
+        cluster.addFutureVoters(standbyAfterSeconds == 0 ? 0 : 2);
+        replicas = cluster.getRoster().listPossibleVoters();
+        replicas.forEach(replica ->
+                cluster.getRoster().configureSite(replica, SITES.get(replica.getId() - 1), standbyAfterSeconds));
+        cluster.addFutureVoters(0);
+    }
+
+    private void preferSiteAndLeadFrom(String site, int leaderId) {
+        cluster.awaitResult(operator.transferLeadership(leaderId));
+        cluster.awaitResult(operator.changeMembership(MembershipChange.preferSite(site)));
+    }
+
+    private SimulatedReplica getReplica(int id) {
+        return replicas.get(id - 1);
+    }
+
+    private int getLeaderId() {
+        return cluster.findLeader().orElseThrow().getId();
+    }
+
+    private List<Integer> listVoterIds() {
+        return cluster.getReplicas().stream().map(SimulatedReplica::getId).toList();
+    }
+
+    private long countElections() {
+        return cluster.getTrace().getCounts().get(Counter.LEADER_ELECTED.name());
+    }
+}
