@@ -20,11 +20,16 @@ import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.command.MarksVersion;
 import java.util.HashSet;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Loads one partition's book into a cluster. The first partition also loads the instruments and the marks. */
 public final class BookLoader {
+    /** Each summary takes the time of the leader's sequencer from the other partitions' load. */
+    private static final long POLL_INTERVAL_NS = 50_000_000;
+
     private final RuthvenClient client;
     private final Partition partition;
     private final int sliceCount;
@@ -117,8 +122,12 @@ public final class BookLoader {
 
     /** Waits for as long as the log grows, and returns the position at which {@code condition} held. */
     private long awaitSummary(String description, Predicate<LedgerSummary> condition) {
-        new Supervisor(client.getSettings().timeout())
-                .waitUntil(description, () -> condition.test(readSummary()), client::getHighestPosition);
+        BooleanSupplier poll = () -> {
+            boolean holds = condition.test(readSummary());
+            LockSupport.parkNanos(holds ? 0 : POLL_INTERVAL_NS);
+            return holds;
+        };
+        new Supervisor(client.getSettings().timeout()).waitUntil(description, poll, client::getHighestPosition);
         return client.getHighestPosition();
     }
 

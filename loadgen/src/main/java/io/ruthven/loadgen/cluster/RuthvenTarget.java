@@ -11,6 +11,7 @@ import io.ruthven.loadgen.traffic.FillSession;
 import io.ruthven.loadgen.verify.VerificationException;
 import io.ruthven.loadgen.workload.Book;
 import io.ruthven.loadgen.workload.FillSource;
+import io.ruthven.loadgen.workload.Partition;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.cut.Cut;
@@ -35,7 +36,7 @@ public final class RuthvenTarget implements Target, AutoCloseable {
     private final RuthvenClient client;
     private final CutClient cutClient;
     private final @Nullable LocalReplicas localReplicas;
-    private final int partitionCount;
+    private final Partition partition;
     private final BookLoader loader;
     private @Nullable SlicedCuts slicedCuts;
 
@@ -46,7 +47,7 @@ public final class RuthvenTarget implements Target, AutoCloseable {
      */
     public RuthvenTarget(RuthvenClient client, @Nullable LocalReplicas localReplicas, Consumers consumers) {
         this.localReplicas = localReplicas;
-        this.partitionCount = consumers.partition().count();
+        partition = consumers.partition();
         this.client = client;
         cutClient = new CutClient(client);
         SliceMap map = client.getSliceMap().join().value();
@@ -111,7 +112,7 @@ public final class RuthvenTarget implements Target, AutoCloseable {
         return new DeliveredCut(
                 cut.getPosition(), cut.getRowCount(), cut.getManifest().getFileLength(), cut.getChecksum(), model -> {
                     try (cut) {
-                        CutChecker.checkCut(cut, model, partitionCount > 1, client.getPlatform());
+                        CutChecker.checkCut(cut, model, partition.count() > 1, client.getPlatform());
                     }
                 });
     }
@@ -134,9 +135,12 @@ public final class RuthvenTarget implements Target, AutoCloseable {
         }
     }
 
+    /** The first partition requests the checkpoints of all. */
     @Override
     public void requestCheckpoint() {
-        requireSuccess("a checkpoint", client.submit(new Checkpoint()).join());
+        if (partition.index() == 0) {
+            requireSuccess("a checkpoint", client.submit(new Checkpoint()).join());
+        }
     }
 
     static void requireSuccess(String subject, Result result) {
