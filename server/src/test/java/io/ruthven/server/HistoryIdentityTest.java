@@ -1,5 +1,8 @@
 package io.ruthven.server;
 
+import io.ruthven.protocol.cut.CutRoot;
+import io.ruthven.client.changes.LiveBook;
+
 import static io.ruthven.server.InProcessCluster.ADMINISTRATOR;
 import static io.ruthven.server.InProcessCluster.GATEWAY;
 import static io.ruthven.server.InProcessCluster.GATEWAY_SOURCE;
@@ -82,6 +85,37 @@ class HistoryIdentityTest {
             assertConflict(history.openChangeStream(subscription).readBatch());
             assertThatThrownBy(() -> history.startLiveBook(lost)).hasMessageContaining("another history");
         } while (fresh.submit(cluster.createFill(1)).join().position() <= token.position() + 1);
+    }
+
+    /** A book that has received no page does not know the term of its position. */
+    @Test
+    void rollbackStopsBooksThatFollowTheFeed() {
+        REPLICA_IDS.forEach(cluster::stopReplica);
+        List<MemoryDirectory> oldDisks = REPLICA_IDS.stream().map(cluster::getDisk).toList();
+        RuthvenClient writer = restartFrom(oldDisks);
+        List<LiveBook> books = Stream.of("advanced", "idle")
+                .map(requestId -> {
+                    writer.submit(cluster.createFill(1)).join();
+                    RuthvenClient reader = cluster.openClient(READER);
+                    return reader.getHistoryClient()
+                            .startLiveBook(reader.getCutClient().createCut(requestId, "", CutRoot.FORMAT_VERSION).join());
+                })
+                .toList();
+
+        RuthvenClient fresh = restartFrom(oldDisks);
+
+        for (LiveBook book : books) {
+            assertThatThrownBy(() -> {
+                        for (int attempt = 0; attempt < 3000; attempt++) {
+                            fresh.submit(cluster.createFill(1)).join();
+                            book.getPosition();
+                            Thread.sleep(10);
+                        }
+                    })
+                    .isInstanceOfSatisfying(
+                            RequestFailedException.class,
+                            failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.HISTORY_CONFLICT));
+        }
     }
 
     @Test

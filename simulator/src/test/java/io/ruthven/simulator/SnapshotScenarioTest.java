@@ -1,5 +1,10 @@
 package io.ruthven.simulator;
 
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.Expiry;
+import io.ruthven.protocol.command.Retirement;
+
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -253,6 +258,31 @@ class SnapshotScenarioTest {
 
         assertThat(cluster.awaitResult(pinned.takeSnapshot("run")).isDownloaded())
                 .isFalse();
+    }
+
+    @Test
+    void followsARetirementAndReloadsWhenItsHistoryIsDeleted() {
+        assumeFalse(cluster.isSharded(), "the scenario runs an end of day in format 1");
+        LocalDate date = scenario.workload.getGenerator().getTradeDate();
+        scenario.submitCommand(new PutInstrument(new Instrument(1000, "OPTION", BigDecimal.ONE)));
+        scenario.submitCommand(Fill.of(new FillId(date, 1, "option"), 1, 1000, BigDecimal.ONE, BigDecimal.TEN));
+        scenario.submitCommand(new Expiry(FillId.ofBackOffice(date, "expiry"), 1000, BigDecimal.ONE, "expiry"));
+        scenario.workload.getGenerator().advanceTradeDate();
+        scenario.runEndOfDay(date.plusDays(1));
+        scenario.workload.getGenerator().advanceTradeDate();
+        Command retirement = new Retirement(FillId.ofBackOffice(date.plusDays(2), "retire"), 1000, true, "expired");
+        assertThat(scenario.submitCommand(retirement).isSuccess()).isTrue();
+        assertRecovers(0);
+
+        cluster.getNetwork().setHostIsolated(worker.client.getHost(), true);
+        cluster.runFor(Duration.ofSeconds(2));
+        scenario.commitFills(3);
+        scenario.deleteHistory();
+        cluster.getNetwork().setHostIsolated(worker.client.getHost(), false);
+        worker.awaitLogEnd();
+
+        assertThat(worker.reloadPositions).hasSize(1);
+        assertThat(cluster.awaitResult(worker.takeSnapshot("reloaded")).isDownloaded()).isFalse();
     }
 
     @Test
