@@ -1,8 +1,5 @@
 package io.ruthven.server;
 
-import io.ruthven.protocol.cut.CutRoot;
-import io.ruthven.client.changes.LiveBook;
-
 import static io.ruthven.server.InProcessCluster.ADMINISTRATOR;
 import static io.ruthven.server.InProcessCluster.GATEWAY;
 import static io.ruthven.server.InProcessCluster.GATEWAY_SOURCE;
@@ -13,12 +10,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ruthven.client.HistoryToken;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.changes.ChangeSubscription;
+import io.ruthven.client.changes.LiveBook;
 import io.ruthven.client.history.HistoryClient;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.server.sequencer.context.ReplicaListener;
@@ -91,14 +90,17 @@ class HistoryIdentityTest {
     @Test
     void rollbackStopsBooksThatFollowTheFeed() {
         REPLICA_IDS.forEach(cluster::stopReplica);
-        List<MemoryDirectory> oldDisks = REPLICA_IDS.stream().map(cluster::getDisk).toList();
+        List<MemoryDirectory> oldDisks =
+                REPLICA_IDS.stream().map(cluster::getDisk).toList();
         RuthvenClient writer = restartFrom(oldDisks);
         List<LiveBook> books = Stream.of("advanced", "idle")
                 .map(requestId -> {
                     writer.submit(cluster.createFill(1)).join();
                     RuthvenClient reader = cluster.openClient(READER);
                     return reader.getHistoryClient()
-                            .startLiveBook(reader.getCutClient().createCut(requestId, "", CutRoot.FORMAT_VERSION).join());
+                            .startLiveBook(reader.getCutClient()
+                                    .createCut(requestId, "", CutRoot.FORMAT_VERSION)
+                                    .join());
                 })
                 .toList();
 

@@ -1,12 +1,8 @@
 package io.ruthven.simulator;
 
-import io.ruthven.protocol.command.Command;
-import io.ruthven.protocol.command.Expiry;
-import io.ruthven.protocol.command.Retirement;
-
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.config.ShardTopology;
@@ -14,11 +10,14 @@ import io.ruthven.client.snapshot.BookSnapshot;
 import io.ruthven.client.snapshot.DivergenceException;
 import io.ruthven.protocol.Bytes;
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.Expiry;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
+import io.ruthven.protocol.command.Retirement;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutPiece;
 import io.ruthven.protocol.cut.CutRoot;
@@ -282,7 +281,8 @@ class SnapshotScenarioTest {
         worker.awaitLogEnd();
 
         assertThat(worker.reloadPositions).hasSize(1);
-        assertThat(cluster.awaitResult(worker.takeSnapshot("reloaded")).isDownloaded()).isFalse();
+        assertThat(cluster.awaitResult(worker.takeSnapshot("reloaded")).isDownloaded())
+                .isFalse();
     }
 
     @Test

@@ -108,9 +108,7 @@ public final class Workload implements AutoCloseable {
     public void startLoad(int operationsPerSecond, Duration cutInterval) {
         loadInitialState();
         activities.waitUntil("the initial cut", cutTaker::takeCut);
-        if (!script.isSharded()) {
-            consumers.startLiveBook(consumerClient, script, cutInterval.multipliedBy(3));
-        }
+        consumers.startLiveBook(consumerClient, script, cutInterval.multipliedBy(3));
         consumers.startChangeStream("voter stream", connectClient(ClientSettings.DEFAULT));
         if (!config.getLearners().isEmpty()) {
             consumers.startChangeStream("learner stream", consumerClient);
