@@ -41,3 +41,13 @@ Pages had no checksum, as answers on a session have none. Its fault that alters 
 | The cut | | 376 / 383 | | |
 
 The worst gap was the table of a million rows. It ran a regular expression twice per cell, without the optimizing compiler, and decoding and formatting took turns.
+
+| Sharded, one more run | Before | After |
+| --- | --- | --- |
+| A million rows as a table; as JSON | 9,048; 4,263 | 2,806; 2,152 |
+| The same over HTTP; in Java | 1,964; 641 | 1,721; 720 |
+| The desk in Java, with IDs found by binary search | 23 | 12 |
+| `positions --desk`, with the optimizing compiler; `--account`, unchanged, as a control | 461; 409 | 631; 481 |
+
+The three changes were measured only together. Java meets the target of 1.1 s per million rows; HTTP and `positions` format on one thread, and miss it.
+Python was not timed.
