@@ -10,6 +10,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.AdvanceLogTime;
+import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Expiry;
 import io.ruthven.protocol.command.Fill;
@@ -18,6 +20,7 @@ import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.OpeningBatch;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.OpeningRows;
+import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutAccounts;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Reason;
@@ -188,6 +191,33 @@ class OpeningBatchTest {
             assertThat(voters.machine.getWatches().getMissingTargets(voters.machine.getPosition()))
                     .containsExactly(WatchTarget.ofRow(row.accountId(), row.instrumentId()));
             voters.applyBytes(new ResumeClient(DeferredClients.ANONYMOUS_CLIENT_ID).toBytes(), "");
+        }
+    }
+
+    @Test
+    void preparedBatchesLeaveTheStateOfTheGeneralRulesOnBothTopologies() {
+        for (Command first : List.of(new AdvanceLogTime(), new StartSharding(4))) {
+            StateFixture fast = new StateFixture(StateMachine.VERSION, first);
+            StateFixture general = new StateFixture(StateMachine.VERSION, first);
+            SplittableRandom random = new SplittableRandom(1);
+            for (int accountId = 10; accountId < 200; accountId++) {
+                OpeningRows.Builder rows = new OpeningRows.Builder();
+                for (int instrumentId : List.of(STOCK, Commands.CENTS_FUTURE, OPTION, COIN)) {
+                    if (instrumentId == COIN || random.nextBoolean()) {
+                        rows.addRow(accountId, instrumentId, random.nextInt(-9, 9), random.nextInt(20) / 19, random.nextInt(), 2);
+                    }
+                }
+                FillId id = createBackOfficeId(accountId / 50, "b" + accountId);
+                for (Command command : List.of(
+                        new PutAccount(new Account(accountId, "name", "")), new OpeningBatch(id, rows.takeRows(), "test"))) {
+                    assertThat(fast.applyCommand(command)).isEqualTo(general.applyWithoutFastPaths(command));
+                }
+            }
+
+            assertThat(fast.readRecords()).isEqualTo(general.readRecords());
+            assertThat(fast.checkpoints.get(fast.requireApplied(new Checkpoint())))
+                    .isEqualTo(general.checkpoints.get(general.requireApplied(new Checkpoint())));
+            assertThat(fast.machine.getSourceStatistics()).hasSize(4);
         }
     }
 

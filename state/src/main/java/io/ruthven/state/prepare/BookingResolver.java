@@ -4,6 +4,8 @@ import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.OpeningBatch;
+import io.ruthven.protocol.command.OpeningBooking;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.state.history.ChainKeys;
 import io.ruthven.state.history.FillHistory;
@@ -68,6 +70,11 @@ final class BookingResolver {
                             index, new PreparedOpening(opening.id(), hashes[offset], uncheckedKeys, effects));
                 }
                 offset++;
+            } else if (command instanceof OpeningBatch openings) {
+                if (!mayBeOld[offset]) {
+                    bookings.addBooking(index, new PreparedOpeningBatch(openings, hashes[offset], uncheckedKeys, reference));
+                }
+                offset++;
             }
         }
         return bookings;
@@ -93,7 +100,7 @@ final class BookingResolver {
                 hashes[offset + REVISION] = hashKey(amendment.originalId(), ChainKeys.FIRST_REVISION);
                 hashes[offset + ORIGINAL] = hashKey(amendment.originalId(), ChainKeys.BOOKING_REVISION);
                 offset += AMENDMENT_KEY_COUNT;
-            } else if (command instanceof OpeningPosition opening) {
+            } else if (command instanceof OpeningBooking opening) {
                 hashes[offset++] = hashKey(opening.id(), ChainKeys.BOOKING_REVISION);
             }
         }

@@ -5,7 +5,7 @@ import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.KeyFilter;
 
 /** A booking outside a group, other than a fill, whose identity was not among the old keys when its batch was resolved. */
-public abstract sealed class PreparedBooking permits PreparedAmendment, PreparedOpening {
+public abstract sealed class PreparedBooking permits PreparedAmendment, PreparedOpening, PreparedOpeningBatch {
     final KeyFilter uncheckedKeys;
     private final int epochDay;
     private final int source;

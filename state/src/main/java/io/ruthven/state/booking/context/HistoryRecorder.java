@@ -14,6 +14,7 @@ import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.InstrumentUnits;
+import io.ruthven.protocol.command.OpeningBatch;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.cut.CutRoot;
@@ -200,12 +201,12 @@ public final class HistoryRecorder {
     }
 
     /** Does {@link #recordBooking} for an opening batch, whose rows stand for its changes. */
-    void recordOpeningBatch(OpeningBatchRows rows, Result result, String principal) {
-        int keyLength = writeBookingKey(rows.batch().id());
-        HistoryEntry.writeHead(record, log.getTimestampMicros(), truncatePrincipal(principal), rows.batch(), result);
+    public void recordOpeningBatch(OpeningBatch batch, int[] scales, Result result, String principal) {
+        int keyLength = writeBookingKey(batch.id());
+        HistoryEntry.writeHead(record, log.getTimestampMicros(), truncatePrincipal(principal), batch, result);
         HistoryEntry.writeTail(record, NO_CHANGES, 0, false);
-        BatchScales.write(record, rows.scales());
-        appendRecord(rows.batch().id().getEpochDay(), keyLength);
+        BatchScales.write(record, scales);
+        appendRecord(batch.id().getEpochDay(), keyLength);
     }
 
     /** Does {@link #recordBooking} from prepared bytes, for a result without a reason. */

@@ -10,6 +10,7 @@ import io.ruthven.rows.collection.KeyIndexer;
 import io.ruthven.rows.position.Balance;
 import io.ruthven.rows.position.DatedRows;
 import io.ruthven.rows.position.PositionStore;
+import io.ruthven.rows.position.RowDates;
 import io.ruthven.state.catalog.BucketDigests;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.ReferenceCatalog;
@@ -223,6 +224,25 @@ public final class OverflowGuard {
         addChange(first, tradeDate);
         if (second != null) {
             addChange(second, tradeDate);
+        }
+        return true;
+    }
+
+    /** Adds the rows of an opening batch, or none if the bounds do not exclude overflow. The caller raises their instruments' dates. */
+    public boolean tryAddOpenings(List<PreparedChange> changes, int epochDay) {
+        for (int index = 0; index < changes.size(); index++) {
+            if (!tryRaiseBounds(changes.get(index))) {
+                changes.subList(0, index)
+                        .forEach(change -> refundAmounts(change.accountId(), change.quantity(), change.cashHigh()));
+                return false;
+            }
+        }
+        maxOpeningEpochDay = Math.max(maxOpeningEpochDay, epochDay);
+        for (PreparedChange change : changes) {
+            addChange(change, RowDates.encodeOpening(epochDay));
+            if (remote != null) {
+                remote.getOpeningDates().raiseSliceDate(change.accountId(), epochDay);
+            }
         }
         return true;
     }

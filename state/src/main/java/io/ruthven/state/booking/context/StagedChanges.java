@@ -113,7 +113,7 @@ public final class StagedChanges {
             context.catalogs().getReference().setActions(context.getActions().withSplit(extended));
         }
         if (openingRows != null) {
-            context.recorder().recordOpeningBatch(openingRows, result, principal);
+            context.recorder().recordOpeningBatch(openingRows.batch(), openingRows.scales(), result, principal);
             context.countEntry(openingRows.batch(), false);
         }
         entries.forEach(entry -> recordEntry(entry, result, principal));
