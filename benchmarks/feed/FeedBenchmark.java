@@ -97,14 +97,13 @@ public final class FeedBenchmark {
                 .setQuantity(random.nextInt(1, 1000) * (random.nextBoolean() ? 1 : -1), 0)
                 .setPrice(random.nextInt(1, 50_000), 2)
                 .encode(command);
-        client.submit(
-                command.getArray(), 0, command.getLength(), 0, (token, status, reason, position) -> {
-                    if (status != Status.APPLIED) {
-                        exitWithError("a fill is " + status + ": " + reason);
-                    } else {
-                        onApplied.accept(position);
-                    }
-                });
+        client.submit(command.getArray(), 0, command.getLength(), 0, (token, status, reason, position) -> {
+            if (status != Status.APPLIED) {
+                exitWithError("a fill is " + status + ": " + reason);
+            } else {
+                onApplied.accept(position);
+            }
+        });
     }
 
     private void measureCatchUp(int subscriberCount, long staggerNs) {
@@ -173,7 +172,9 @@ public final class FeedBenchmark {
                     phase,
                     latenciesNs[latenciesNs.length / 2] / 1e6,
                     latenciesNs[latenciesNs.length / 100 * 99] / 1e6,
-                    subscribers.stream().mapToLong(subscriber -> subscriber.pageCount).sum(),
+                    subscribers.stream()
+                            .mapToLong(subscriber -> subscriber.pageCount)
+                            .sum(),
                     isLate ? describeCatchUp(position, startNs) : "");
             subscribers.forEach(subscriber -> subscriber.loop.execute(subscriber.subscription::close));
             subscribers.clear();

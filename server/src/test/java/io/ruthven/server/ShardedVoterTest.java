@@ -12,6 +12,7 @@ import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.client.config.ShardAddress;
 import io.ruthven.client.config.ShardTopology;
 import io.ruthven.client.transport.RequestConnection;
+import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.Fill;
@@ -21,6 +22,7 @@ import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SliceReport;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.cut.CutRoot;
+import io.ruthven.protocol.feed.ChangeDigests;
 import io.ruthven.protocol.slice.PieceHash;
 import io.ruthven.protocol.slice.SliceMap;
 import io.ruthven.protocol.slice.SlicePiece;
@@ -165,11 +167,14 @@ class ShardedVoterTest {
     }
 
     private void reportSlice(int shardId, long position) {
+        ChangeDigests changes = new ChangeDigests();
+        changes.putAccount(new Account(1, "account", ""));
         RuthvenClient shard = cluster.openClient(Principal.ofShard(shardId));
         assertThat(shard.submit(new RegisterShard(shardId, "rack", INCARNATION, 1))
                         .join())
                 .matches(Result::isSuccess);
-        assertThat(shard.submit(new SliceReport(position, shardId, INCARNATION, List.of(EMPTY_PIECE)))
+        assertThat(shard.submit(new SliceReport(
+                                position, shardId, INCARNATION, List.of(EMPTY_PIECE), changes.getSliceDigest(0, 1)))
                         .join()
                         .status())
                 .isEqualTo(Status.APPLIED);

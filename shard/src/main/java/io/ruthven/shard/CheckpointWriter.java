@@ -18,6 +18,7 @@ import io.ruthven.shard.file.SliceFileName;
 import io.ruthven.shard.file.SliceFiles;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -92,13 +93,18 @@ final class CheckpointWriter {
         return watermark.position() > status.watermark().position();
     }
 
-    private void sendReport(long position, List<SliceFile> files) {
+    private void sendReport(long position, List<SliceFile> files, Map<Integer, Long> changeDigests) {
+        long changeDigest = files.stream()
+                .map(SliceFile::slice)
+                .mapToLong(changeDigests::get)
+                .sum();
         RegisterShard registration = context.link.getRegistration();
         context.link.submitCommand(
-                new FileReport(position, registration.shardId(), registration.incarnation(), files), result -> {
+                new FileReport(position, registration.shardId(), registration.incarnation(), files, changeDigest),
+                result -> {
                     if (!result.isSuccess() && result.reason() != Reason.CUT_NOT_FOUND && files.size() > 1) {
                         // The log decides a report as a whole.
-                        files.forEach(file -> sendReport(position, List.of(file)));
+                        files.forEach(file -> sendReport(position, List.of(file), changeDigests));
                     } else if (result.reason() == Reason.DIGEST_MISMATCH) {
                         context.diverged.addCopy(
                                 files.get(0).slice(), position, "the log refused the digest of its file");
@@ -112,6 +118,7 @@ final class CheckpointWriter {
         private final Runnable onProgress;
         private final Set<Integer> slices = new HashSet<>();
         private final NavigableMap<Integer, SliceSnapshot> snapshots = new ConcurrentSkipListMap<>();
+        private final Map<Integer, Long> changeDigests = new HashMap<>();
         private final List<SliceFile> writtenFiles = new ArrayList<>();
         private final long startNs = getNowNs();
         private long encodedNs = startNs;
@@ -168,6 +175,7 @@ final class CheckpointWriter {
             loop.execute(() -> {
                 encodingCount--;
                 encodedNs = getNowNs();
+                changeDigests.put(slice, snapshot.getChangeDigest());
                 writeImage(new SliceFileName(watermark, slice), image);
                 advanceJob();
             });
@@ -195,7 +203,8 @@ final class CheckpointWriter {
             for (int start = 0; start < writtenFiles.size(); start += FileReport.MAX_FILE_COUNT) {
                 sendReport(
                         watermark.position(),
-                        writtenFiles.subList(start, Math.min(writtenFiles.size(), start + FileReport.MAX_FILE_COUNT)));
+                        writtenFiles.subList(start, Math.min(writtenFiles.size(), start + FileReport.MAX_FILE_COUNT)),
+                        changeDigests);
             }
             if (!writtenFiles.isEmpty()) {
                 LOG.info(

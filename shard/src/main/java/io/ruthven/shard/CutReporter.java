@@ -9,7 +9,9 @@ import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.slice.SlicePiece;
 import io.ruthven.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -37,6 +39,7 @@ final class CutReporter {
     private final int pieceCount;
     private final Consumer<List<SlicePiece>> onReported;
     private final List<SlicePiece> pieces = new ArrayList<>();
+    private final Map<Integer, Long> changeDigests = new HashMap<>();
     private int sentCount;
     private int decidedCount;
 
@@ -49,7 +52,8 @@ final class CutReporter {
     }
 
     /** Returns whether {@code piece} is the last. */
-    boolean addPiece(SlicePiece piece) {
+    boolean addPiece(SlicePiece piece, long changeDigest) {
+        changeDigests.put(piece.slice(), changeDigest);
         pieces.add(piece);
         int unsentCount = pieces.size() - sentCount;
         if (pieces.size() == pieceCount || unsentCount == SliceReport.MAX_PIECE_COUNT) {
@@ -70,8 +74,13 @@ final class CutReporter {
 
     private void sendReport(List<SlicePiece> batch) {
         RegisterShard registration = context.registration;
+        long changeDigest = batch.stream()
+                .map(SlicePiece::slice)
+                .mapToLong(changeDigests::get)
+                .sum();
         var unused = context.submitter
-                .apply(new SliceReport(position, registration.shardId(), registration.incarnation(), batch))
+                .apply(new SliceReport(
+                        position, registration.shardId(), registration.incarnation(), batch, changeDigest))
                 .thenAccept(result -> context.loop.execute(() -> onResult(batch, result)));
     }
 

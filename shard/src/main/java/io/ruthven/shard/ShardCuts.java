@@ -5,7 +5,6 @@ import io.ruthven.protocol.Slabs;
 import io.ruthven.protocol.command.RegisterShard;
 import io.ruthven.protocol.cut.PartPool;
 import io.ruthven.protocol.slice.SlicePiece;
-import io.ruthven.protocol.slice.SliceSummary;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.rows.cut.PieceRenderer;
 import io.ruthven.rows.cut.RenderedPiece;
@@ -18,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,11 +70,9 @@ final class ShardCuts {
     /** Takes ownership of {@code snapshots}, by slice in the order of rendering. {@code onRendered} runs on the loop once all are closed. */
     void renderCut(Watermark cut, Map<Integer, SliceSnapshot> snapshots, CutPhases phases, Runnable onRendered) {
         phases.recordPhase("applied");
-        Map<Integer, SliceSummary> summaries = new TreeMap<>();
         Map<Integer, RenderedPiece> pieces = new LinkedHashMap<>();
         snapshots.forEach((slice, snapshot) -> {
             if (diverged.findDescription(slice) == null) {
-                summaries.put(slice, snapshot.getSummary());
                 pieces.put(slice, renderer.renderSlice(snapshot));
             } else {
                 snapshot.close();
@@ -95,7 +91,8 @@ final class ShardCuts {
                         throw new IllegalStateException(
                                 "cannot render slice " + slice + " of cut " + cut.position(), failure);
                     }
-                    if (reporter.addPiece(new SlicePiece(slice, hash, Objects.requireNonNull(summaries.get(slice))))) {
+                    SliceSnapshot closed = Objects.requireNonNull(snapshots.get(slice));
+                    if (reporter.addPiece(new SlicePiece(slice, hash, closed.getSummary()), closed.getChangeDigest())) {
                         phases.recordPhase("rendered");
                         long byteCount = pieces.values().stream()
                                 .mapToLong(RenderedPiece::getByteCount)

@@ -95,7 +95,7 @@ class CutReporterTest {
 
     private static void addPieces(CutReporter reporter, int firstSlice, int endSlice) {
         for (int slice = firstSlice; slice < endSlice; slice++) {
-            reporter.addPiece(new SlicePiece(slice, PieceHash.ofDigest(new byte[32]), new SliceSummary(0, 0, 0)));
+            reporter.addPiece(new SlicePiece(slice, PieceHash.ofDigest(new byte[32]), new SliceSummary(0, 0, 0)), 0);
         }
     }
 

@@ -3,6 +3,7 @@ package io.ruthven.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.CheckpointSlices;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.simulator.cluster.FeedInterceptor.Alteration;
 import io.ruthven.simulator.cluster.SimulatedCluster;
@@ -42,6 +43,28 @@ class ShardScenarioTest {
         assertThat(cluster.awaitResult(scenario.client.createCut("cut"))).isPresent();
         cluster.runFor(Duration.ofSeconds(1));
         assertThat(cluster.getTrace().getCounts()).containsEntry(ShardCounter.DAMAGED_COPY_REPORTED.name(), 1L);
+    }
+
+    /** The model checks the accounts and rows of the cut, but a cut has no dates. So the copies must also be refused. */
+    @ParameterizedTest
+    @EnumSource(names = {"ACCOUNT_NAME", "ROW_OF_ZEROS", "TRADE_DATE", "SCALES", "QUANTITY_AND_DIGEST"})
+    void logRefusesTheCutOfTwoCopiesWhoseSourceAgreesWithThem(Alteration alteration) {
+        alterTwoCopiesWithoutChecks(alteration);
+
+        assertThat(cluster.awaitResult(scenario.client.createCut("cut"))).isPresent();
+        assertThat(cluster.getTrace().getCounts()).containsEntry(ShardCounter.DAMAGED_COPY_REPORTED.name(), 2L);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ACCOUNT_NAME", "ROW_OF_ZEROS", "TRADE_DATE", "SCALES"})
+    void logRefusesTheFilesOfTwoCopiesWhoseSourceAgreesWithThem(Alteration alteration) {
+        alterTwoCopiesWithoutChecks(alteration);
+
+        scenario.submitCommand(new CheckpointSlices(false));
+        cluster.runFor(Duration.ofSeconds(3));
+
+        assertThat(cluster.getTrace().getCounts()).containsEntry(ShardCounter.DAMAGED_COPY_REPORTED.name(), 2L);
+        assertThat(cluster.awaitResult(scenario.client.createCut("cut"))).isPresent();
     }
 
     /** One follower can feed two copies. */
@@ -88,6 +111,16 @@ class ShardScenarioTest {
 
         assertThat(Duration.ofNanos(cluster.getScheduler().getNowNs() - startNs))
                 .isLessThan(Duration.ofMillis(300));
+    }
+
+    private void alterTwoCopiesWithoutChecks(Alteration alteration) {
+        List<SimulatedShardServer> servers = cluster.getShards().subList(0, 2);
+        servers.forEach(server -> server.getFeedInterceptor().dropChangeChecks());
+        runWithAlteredFeed(servers, alteration, () -> {
+            renameAccount();
+            scenario.commitFills(10);
+        });
+        operator.start();
     }
 
     private void renameAccount() {

@@ -70,11 +70,8 @@ final class DurabilityRules {
         } else if (command instanceof DrainShard drain) {
             return drainShard(drain);
         } else if (command instanceof CheckpointSlices checkpoint) {
-            durability.addCheckpoint(SliceCheckpoint.createEmpty(
-                    position,
-                    checkpoint.isRetained(),
-                    catalogs.getDigests(),
-                    shards.getMap().getSliceCount()));
+            durability.addCheckpoint(
+                    SliceCheckpoint.createEmpty(position, checkpoint.isRetained(), catalogs.captureSliceDigests()));
             addVoterCheckpoint.run();
         } else if (command instanceof RetractHeld retraction) {
             durability.clearSlices(
@@ -97,7 +94,7 @@ final class DurabilityRules {
         if (checkpoint == null) {
             return Result.ofRejected(Reason.CUT_NOT_FOUND);
         }
-        if (!report.files().stream().allMatch(checkpoint::hasExpectedDigest)) {
+        if (!checkpoint.hasExpectedDigests(report)) {
             return Result.ofRejected(Reason.DIGEST_MISMATCH);
         }
         if (report.files().stream().anyMatch(checkpoint::contradictsConfirmed)) {

@@ -101,7 +101,7 @@ final class ShardRules {
             if (reports == null) {
                 return explainLateReport(report.position());
             }
-            if (!report.pieces().stream().allMatch(reports::hasExpectedDigest)) {
+            if (!reports.hasExpectedDigests(report)) {
                 return Result.ofRejected(Reason.DIGEST_MISMATCH);
             }
             return report.pieces().stream().anyMatch(reports::contradictsConfirmed)

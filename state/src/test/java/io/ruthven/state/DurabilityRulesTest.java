@@ -17,6 +17,7 @@ import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.slice.CopyState;
 import io.ruthven.protocol.slice.SliceFile;
 import io.ruthven.protocol.slice.SliceSummary;
+import io.ruthven.state.catalog.ShardCatalog;
 import io.ruthven.state.catalog.SliceCheckpoint;
 import io.ruthven.state.catalog.SliceDurability;
 import java.util.Arrays;
@@ -57,7 +58,19 @@ class DurabilityRulesTest {
         state.requireRejected(createFileReport(4, position, 7), Reason.SLICE_NOT_ASSIGNED);
         state.requireRejected(
                 new FileReport(
-                        position, 2, incarnations.get(2), List.of(new SliceFile(0, 1, 7, new SliceSummary(0, 1, 0)))),
+                        position,
+                        2,
+                        incarnations.get(2),
+                        List.of(new SliceFile(0, 1, 7, new SliceSummary(0, 1, 0))),
+                        getChangeDigest()),
+                Reason.DIGEST_MISMATCH);
+        state.requireRejected(
+                new FileReport(
+                        position,
+                        2,
+                        incarnations.get(2),
+                        createFileReport(2, position, 7).files(),
+                        getChangeDigest() + 1),
                 Reason.DIGEST_MISMATCH);
         state.requireApplied(createFileReport(2, position, 8));
         assertThat(tryHold(1, position)).isFalse();
@@ -229,7 +242,13 @@ class DurabilityRulesTest {
                 position,
                 shardId,
                 incarnations.get(shardId),
-                List.of(new SliceFile(0, 1, checksum, new SliceSummary(0, 0, 0))));
+                List.of(new SliceFile(0, 1, checksum, new SliceSummary(0, 0, 0))),
+                getChangeDigest());
+    }
+
+    private long getChangeDigest() {
+        ShardCatalog shards = state.machine.findShardCatalog();
+        return shards.getChangeDigests().getSliceDigest(0, shards.getMap().getSliceCount());
     }
 
     private HeldReport createHeldReport(int shardId, long position) {

@@ -204,12 +204,19 @@ class OpeningBatchTest {
                 OpeningRows.Builder rows = new OpeningRows.Builder();
                 for (int instrumentId : List.of(STOCK, Commands.CENTS_FUTURE, OPTION, COIN)) {
                     if (instrumentId == COIN || random.nextBoolean()) {
-                        rows.addRow(accountId, instrumentId, random.nextInt(-9, 9), random.nextInt(20) / 19, random.nextInt(), 2);
+                        rows.addRow(
+                                accountId,
+                                instrumentId,
+                                random.nextInt(-9, 9),
+                                random.nextInt(20) / 19,
+                                random.nextInt(),
+                                2);
                     }
                 }
                 FillId id = createBackOfficeId(accountId / 50, "b" + accountId);
                 for (Command command : List.of(
-                        new PutAccount(new Account(accountId, "name", "")), new OpeningBatch(id, rows.takeRows(), "test"))) {
+                        new PutAccount(new Account(accountId, "name", "")),
+                        new OpeningBatch(id, rows.takeRows(), "test"))) {
                     assertThat(fast.applyCommand(command)).isEqualTo(general.applyWithoutFastPaths(command));
                 }
             }

@@ -2,11 +2,13 @@ package io.ruthven.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.AssignCopy;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.HeaderReport;
+import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.RegisterShard;
 import io.ruthven.protocol.command.ReleaseCut;
@@ -15,6 +17,7 @@ import io.ruthven.protocol.command.SliceReport;
 import io.ruthven.protocol.command.StartSharding;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.cut.CutRoot;
+import io.ruthven.protocol.feed.ChangeDigests;
 import io.ruthven.protocol.slice.PieceHash;
 import io.ruthven.protocol.slice.SliceMap;
 import io.ruthven.protocol.slice.SlicePiece;
@@ -38,6 +41,7 @@ class ShardRulesTest {
     private static final PieceHash OTHER_HASH = new PieceHash(2, 0, 0, 0);
 
     private final StateFixture state = new StateFixture(StateMachine.VERSION, new StartSharding(SLICE_COUNT));
+    private ChangeDigests changeDigests = new ChangeDigests();
     private int cutCount;
     private long position;
     private List<SlicePiece> pieces = List.of();
@@ -120,7 +124,7 @@ class ShardRulesTest {
         reportSlices(2, pieces);
         assertThat(state.confirmedRoots).isEmpty();
 
-        pieces.forEach(piece -> state.requireApplied(new SliceReport(position, 1, restarted, List.of(piece))));
+        pieces.forEach(piece -> state.requireApplied(createReport(1, restarted, List.of(piece))));
         assertThat(state.confirmedRoots).hasSize(1);
     }
 
@@ -145,7 +149,7 @@ class ShardRulesTest {
         state.requireRejected(createReport(5, pieces.get(0)), Reason.STALE_INCARNATION);
         state.requireRejected(createReport(4, pieces.get(0)), Reason.SLICE_NOT_ASSIGNED);
         state.requireRejected(createReport(1, pieces.get(0), laterPiece), Reason.DIGEST_MISMATCH);
-        state.requireRejected(new SliceReport(1, 1, INCARNATION, pieces.subList(0, 1)), Reason.CUT_NOT_FOUND);
+        state.requireRejected(new SliceReport(1, 1, INCARNATION, pieces.subList(0, 1), 0), Reason.CUT_NOT_FOUND);
         state.requireRejected(
                 new ChecksumReport(ChecksumReport.Subject.CUT, position, 1, 0, "00"), Reason.UNSUPPORTED_WHEN_SHARDED);
         state.requireApplied(createReport(1, pieces.get(0)), createReport(1, pieces.get(slice)));
@@ -192,12 +196,26 @@ class ShardRulesTest {
         assertThat(state.machine.getCuts().getUnconfirmedCuts()).hasSize(255);
     }
 
+    @Test
+    void reportWithAnotherChangeDigestIsRejected() {
+        takeCut();
+        state.requireApplied(new PutAccount(new Account(1, "later", "")));
+        state.restartMachine(1);
+        SlicePiece piece = pieces.get(Slices.getBucket(1));
+        SliceReport atCut = createReport(1, piece);
+        changeDigests = state.machine.findShardCatalog().getChangeDigests().copy();
+
+        state.requireRejected(createReport(1, piece), Reason.DIGEST_MISMATCH);
+        state.requireApplied(atCut);
+    }
+
     private void takeCut() {
         cutCount++;
         position = state.requireApplied(
                 Commands.createFill("f" + cutCount, "1", "1"),
                 new CreateCut("cut-" + cutCount, "", CutRoot.FORMAT_VERSION));
         pieces = describeSlices();
+        changeDigests = state.machine.findShardCatalog().getChangeDigests().copy();
     }
 
     private List<SlicePiece> describeSlices() {
@@ -221,12 +239,19 @@ class ShardRulesTest {
     private void reportSlices(int shardId, List<SlicePiece> reported) {
         for (int start = 0; start < reported.size(); start += SliceReport.MAX_PIECE_COUNT) {
             int end = Math.min(reported.size(), start + SliceReport.MAX_PIECE_COUNT);
-            state.requireApplied(new SliceReport(position, shardId, INCARNATION, reported.subList(start, end)));
+            state.requireApplied(createReport(shardId, INCARNATION, reported.subList(start, end)));
         }
     }
 
     private SliceReport createReport(int shardId, SlicePiece... reported) {
-        return new SliceReport(position, shardId, INCARNATION, List.of(reported));
+        return createReport(shardId, INCARNATION, List.of(reported));
+    }
+
+    private SliceReport createReport(int shardId, UUID incarnation, List<SlicePiece> reported) {
+        long changeDigest = reported.stream()
+                .mapToLong(piece -> changeDigests.getSliceDigest(piece.slice(), SLICE_COUNT))
+                .sum();
+        return new SliceReport(position, shardId, incarnation, reported, changeDigest);
     }
 
     private HeaderReport createHeaderReport(int replicaId, PieceHash headerHash) {

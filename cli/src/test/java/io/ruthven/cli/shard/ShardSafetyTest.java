@@ -118,7 +118,7 @@ class ShardSafetyTest {
         fixture.runJson("credential", "issue", "reader", "--role", "reader");
         SlicePiece piece = new SlicePiece(0, PieceHash.ofDigest(new byte[32]), new SliceSummary(0, 0, 0));
         Command otherRegistration = new RegisterShard(SHARD_ID + 1, "domain-2", new UUID(1, 1), 1);
-        Command otherReport = new SliceReport(1, SHARD_ID + 1, new UUID(1, 1), List.of(piece));
+        Command otherReport = new SliceReport(1, SHARD_ID + 1, new UUID(1, 1), List.of(piece), 0);
         Watermark cut = new Watermark(SampleBook.createCut(fixture, directory.resolve("roles.cut")), 0);
         Request getPart = new Request.GetPiecePart(cut, CutRoot.FIRST_SLICE_PIECE + 1, 0);
         Request subscribe = new Request.SubscribeToFeed(Watermark.NONE, 4, List.of(0));
@@ -147,6 +147,8 @@ class ShardSafetyTest {
                     .containsOnly(ErrorCode.FORBIDDEN);
             assertThat(findError(reader, SHARD_ID, getPart)).isNull();
             assertThat(findError(reader, SHARD_ID, new Request.GetPiecePart(cut, CutRoot.HEADER_PIECE, 0)))
+                    .isNull();
+            assertThat(findError(reader, SHARD_ID, new Request.GetPieceLayout(cut, CutRoot.HEADER_PIECE)))
                     .isEqualTo(ErrorCode.NOT_ASSIGNED);
             assertThat(findError(reader, SHARD_ID, subscribe)).isEqualTo(ErrorCode.FAILED_PRECONDITION);
         }

@@ -6,8 +6,12 @@ import io.ruthven.protocol.slice.SlicePiece;
 import java.util.List;
 import java.util.UUID;
 
-/** Some of one shard server's pieces of the cut at {@code position}. Two equal reports with the voters' digest confirm a slice. */
-public record SliceReport(long position, int shardId, UUID incarnation, List<SlicePiece> pieces)
+/**
+ * Some of one shard server's pieces of the cut at {@code position}. Two equal reports with the voters' digest confirm a slice.
+ *
+ * @param changeDigest the sum, modulo 2^64, of the change digests of their slices
+ */
+public record SliceReport(long position, int shardId, UUID incarnation, List<SlicePiece> pieces, long changeDigest)
         implements Command, ShardOrigin {
     /** Keeps a report within one history record. */
     public static final int MAX_PIECE_COUNT = 48;
@@ -26,6 +30,7 @@ public record SliceReport(long position, int shardId, UUID incarnation, List<Sli
     @Override
     public void encodeBody(ByteWriter writer) {
         writer.writeVarLong(position).writeByte(shardId).writeUuid(incarnation).writeList(pieces, SlicePiece::encode);
+        writer.writeLong(changeDigest);
     }
 
     static SliceReport decodeBody(ByteReader reader) {
@@ -33,6 +38,7 @@ public record SliceReport(long position, int shardId, UUID incarnation, List<Sli
                 reader.readVarLong(),
                 reader.readUnsignedByte(),
                 reader.readUuid(),
-                reader.readList(SlicePiece::decode));
+                reader.readList(SlicePiece::decode),
+                reader.readLong());
     }
 }

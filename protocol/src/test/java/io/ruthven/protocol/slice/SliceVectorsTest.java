@@ -85,8 +85,9 @@ class SliceVectorsTest {
         assertBytes(new RegisterShard(4, "a", new UUID(1, 2), 5), "1547040161" + incarnation + "05");
         assertBytes(new AssignCopy(4, List.of(0, 255)), "0548040200ff");
         assertBytes(
-                new SliceReport(9, 4, new UUID(1, 2), List.of(PIECE)),
-                "4d4a0904" + incarnation + "0100" + hash + "010000000000000002000000000000000300000000000000");
+                new SliceReport(9, 4, new UUID(1, 2), List.of(PIECE), 5),
+                "554a0904" + incarnation + "0100" + hash
+                        + "0100000000000000020000000000000003000000000000000500000000000000");
         assertBytes(new HeaderReport(9, 1, EMPTY_HASH, EMPTY_HASH), "434b0901" + hash + hash);
     }
 

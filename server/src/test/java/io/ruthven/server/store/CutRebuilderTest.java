@@ -102,7 +102,11 @@ class CutRebuilderTest {
             applyCommand(
                     replica,
                     new SliceReport(
-                            position, id, incarnation, List.of(new SlicePiece(0, new PieceHash(1, 2, 3, 4), summary))));
+                            position,
+                            id,
+                            incarnation,
+                            List.of(new SlicePiece(0, new PieceHash(1, 2, 3, 4), summary)),
+                            state.findShardCatalog().getChangeDigests().getSliceDigest(0, 1)));
         }
         assertThat(state.getCuts().findCut(position).rowCount()).isEqualTo(summary.rowCount());
         replica.store.setHeapCheck(byteCount -> byteCount < 1000);

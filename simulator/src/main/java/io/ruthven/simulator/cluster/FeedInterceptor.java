@@ -6,6 +6,7 @@ import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Attributes;
 import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.feed.ChangeCodec;
+import io.ruthven.protocol.feed.ChangeDigests;
 import io.ruthven.protocol.feed.ChangeSink;
 import io.ruthven.protocol.feed.FeedPage;
 import io.ruthven.protocol.slice.RowDigest;
@@ -25,27 +26,19 @@ import org.jspecify.annotations.Nullable;
 public final class FeedInterceptor implements FrameInterceptor {
     /** Each affects every change of the accounts with odd IDs, so servers that receive the same pages still agree. */
     public enum Alteration {
-        QUANTITY(true),
-        CASH(true),
-        REPEATED_DELTA(true),
-        /** Also forges the digests of markers, so that only the voters' check of the report remains. */
-        QUANTITY_AND_DIGEST(true),
-        /** The row digest misses an absent row whose amounts are zero. */
-        LOST_DELTA(false),
-        ACCOUNT_NAME(false);
-
-        private final boolean isCoveredByDigest;
-
-        Alteration(boolean isCoveredByDigest) {
-            this.isCoveredByDigest = isCoveredByDigest;
-        }
-
-        /** Returns whether any number of copies may suffer it. Others are tolerated in one copy of each slice. */
-        public boolean isCoveredByDigest() {
-            return isCoveredByDigest;
-        }
+        QUANTITY,
+        CASH,
+        REPEATED_DELTA,
+        /** Also forges the row digests of markers. */
+        QUANTITY_AND_DIGEST,
+        LOST_DELTA,
+        ACCOUNT_NAME,
+        ROW_OF_ZEROS,
+        TRADE_DATE,
+        SCALES
     }
 
+    private static final int UNDEFINED_INSTRUMENT_ID = 999_999;
     private static final int ANSWER_TYPE = 66;
     private static final int HANDSHAKE_FRAME_COUNT = 2;
 
@@ -56,6 +49,7 @@ public final class FeedInterceptor implements FrameInterceptor {
 
     private @Nullable Alteration alteration;
     private boolean hasAltered;
+    private boolean dropsChecks;
 
     FeedInterceptor(Trace trace) {
         this.trace = trace;
@@ -64,6 +58,11 @@ public final class FeedInterceptor implements FrameInterceptor {
     /** Null ends the alteration. */
     public void setAlteration(@Nullable Alteration alteration) {
         this.alteration = alteration;
+    }
+
+    /** Imitates a source whose change digests agree with its altered changes, so that only the log can refuse them. */
+    public void dropChangeChecks() {
+        dropsChecks = true;
     }
 
     /** Returns whether a running process may have received an altered change. */
@@ -136,8 +135,16 @@ public final class FeedInterceptor implements FrameInterceptor {
             if (tryAlter(accountId, Alteration.LOST_DELTA)) {
                 return;
             }
-            output.addDelta(key, tradeDate, scales, quantity, cashHigh, cashLow);
-            if (tryAlter(accountId, Alteration.REPEATED_DELTA)) {
+            output.addDelta(
+                    key,
+                    tryAlter(accountId, Alteration.TRADE_DATE) ? tradeDate + 1 : tradeDate,
+                    tryAlter(accountId, Alteration.SCALES) ? scales + 1 : scales,
+                    quantity,
+                    cashHigh,
+                    cashLow);
+            if (tryAlter(accountId, Alteration.ROW_OF_ZEROS)) {
+                output.addDelta(RowKey.pack(accountId, UNDEFINED_INSTRUMENT_ID), tradeDate, scales, 0, 0, 0);
+            } else if (tryAlter(accountId, Alteration.REPEATED_DELTA)) {
                 output.addDelta(key, tradeDate, scales, quantity, cashHigh, cashLow);
             } else if (tryAlter(accountId, Alteration.CASH)) {
                 output.addDelta(key, tradeDate, scales, 0, 1, 0);
@@ -160,7 +167,9 @@ public final class FeedInterceptor implements FrameInterceptor {
 
         @Override
         public void checkChanges(int bucket, int check) {
-            output.checkChanges(bucket, check);
+            if (!dropsChecks || check == ChangeDigests.START_CHECK) {
+                output.checkChanges(bucket, check);
+            }
         }
 
         @Override

@@ -30,9 +30,6 @@ public final class ShardFaultInjector {
     private final List<ShardFault> enabledFaults;
     private final long meanIntervalNs;
 
-    /** The only failure domain that suffers alterations which the digest does not cover. */
-    private final String defectiveDomain;
-
     private boolean running;
 
     public ShardFaultInjector(SimulatedCluster cluster) {
@@ -45,7 +42,6 @@ public final class ShardFaultInjector {
                 .limit(random.nextInt(1, 8))
                 .toList();
         meanIntervalNs = 60_000_000L << random.nextInt(4);
-        defectiveDomain = scheduler.drawElement(cluster.getShards()).getFailureDomain();
     }
 
     public void start() {
@@ -165,8 +161,7 @@ public final class ShardFaultInjector {
 
     private void alterFeed(long durationNs) {
         Alteration alteration = scheduler.drawElement(List.of(Alteration.values()));
-        for (SimulatedShardServer server :
-                alteration.isCoveredByDigest() ? cluster.getShards() : cluster.listShards(defectiveDomain)) {
+        for (SimulatedShardServer server : cluster.getShards()) {
             if (random.nextInt(4) > 0) {
                 server.getFeedInterceptor().setAlteration(alteration);
                 undos.scheduleUndo(durationNs, () -> server.getFeedInterceptor().setAlteration(null));

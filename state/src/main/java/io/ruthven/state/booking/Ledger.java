@@ -54,6 +54,7 @@ import io.ruthven.state.prepare.PreparedAmendment;
 import io.ruthven.state.prepare.PreparedBatch;
 import io.ruthven.state.prepare.PreparedBooking;
 import io.ruthven.state.prepare.PreparedOpening;
+import io.ruthven.state.prepare.PreparedOpeningBatch;
 import io.ruthven.state.prepare.ReferenceView;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -169,6 +170,9 @@ public final class Ledger {
         PreparedBooking booking = batch.findBooking(index);
         if (booking instanceof PreparedOpening opening) {
             return openingFastPath.tryApplyOpening(opening, principal);
+        }
+        if (booking instanceof PreparedOpeningBatch openings) {
+            return openingFastPath.tryApplyBatch(openings, principal);
         }
         if (!(booking instanceof PreparedAmendment amendment)) {
             return false;

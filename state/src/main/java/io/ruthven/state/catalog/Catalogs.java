@@ -110,12 +110,16 @@ public final class Catalogs {
         reference.discardAccounts();
     }
 
+    /** Requires a sharded cluster. */
+    public SliceDigests captureSliceDigests() {
+        return SliceDigests.capture(digests, Objects.requireNonNull(shards));
+    }
+
     /** Adds a cut at the current position. */
     public void addCut(CutInfo cut) {
         cuts.putCut(cut);
         if (shards != null) {
-            shards.putReports(CutReports.createEmpty(
-                    cut.position(), digests, shards.getMap().getSliceCount()));
+            shards.putReports(CutReports.createEmpty(cut.position(), captureSliceDigests()));
             if (cuts.getUnconfirmedCuts().size() > MAX_UNCONFIRMED_SHARDED_CUT_COUNT) {
                 releaseCut(cuts.getUnconfirmedCuts().iterator().next().position());
             }

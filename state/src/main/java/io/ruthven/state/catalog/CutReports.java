@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The reports on one unconfirmed cut of a sharded cluster, and the voters' digests at its position. Immutable. */
@@ -19,13 +18,13 @@ public final class CutReports {
     private static final int REQUIRED_COPY_COUNT = 2;
 
     private final long position;
-    private final List<Long> sliceDigests;
+    private final SliceDigests sliceDigests;
     private final PieceReports<HeaderHashes> header;
     private final List<PieceReports<SlicePiece>> slices;
 
     private CutReports(
             long position,
-            List<Long> sliceDigests,
+            SliceDigests sliceDigests,
             PieceReports<HeaderHashes> header,
             List<PieceReports<SlicePiece>> slices) {
         this.position = position;
@@ -34,14 +33,12 @@ public final class CutReports {
         this.slices = slices;
     }
 
-    static CutReports createEmpty(long position, BucketDigests digests, int sliceCount) {
+    static CutReports createEmpty(long position, SliceDigests digests) {
         return new CutReports(
                 position,
-                IntStream.range(0, sliceCount)
-                        .mapToObj(slice -> digests.getSliceDigest(slice, sliceCount))
-                        .toList(),
+                digests,
                 PieceReports.createEmpty(),
-                Collections.nCopies(sliceCount, PieceReports.createEmpty()));
+                Collections.nCopies(digests.rowDigests().size(), PieceReports.createEmpty()));
     }
 
     public long getPosition() {
@@ -52,8 +49,9 @@ public final class CutReports {
         return header.confirmed();
     }
 
-    public boolean hasExpectedDigest(SlicePiece piece) {
-        return piece.summary().rowDigest() == sliceDigests.get(piece.slice());
+    public boolean hasExpectedDigests(SliceReport report) {
+        return sliceDigests.matchesReport(
+                report.pieces(), SlicePiece::slice, SlicePiece::summary, report.changeDigest());
     }
 
     public boolean contradictsConfirmed(SlicePiece piece) {
@@ -102,7 +100,7 @@ public final class CutReports {
     }
 
     void encode(ByteWriter writer) {
-        writer.writeVarLong(position).writeList(sliceDigests, (digest, output) -> output.writeLong(digest));
+        sliceDigests.encode(writer.writeVarLong(position));
         header.encode(writer, HeaderHashes::encode);
         writer.writeList(slices, (slice, output) -> slice.encode(output, SlicePiece::encode));
     }
@@ -110,7 +108,7 @@ public final class CutReports {
     static CutReports decode(ByteReader reader) {
         return new CutReports(
                 reader.readVarLong(),
-                reader.readList(ByteReader::readLong),
+                SliceDigests.decode(reader),
                 PieceReports.decode(reader, HeaderHashes::decode),
                 reader.readList(input -> PieceReports.decode(input, SlicePiece::decode)));
     }

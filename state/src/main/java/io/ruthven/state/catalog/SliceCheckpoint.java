@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One slice checkpoint: the voters' digests at its position, and the reports on the file of each slice. Immutable. */
@@ -17,26 +16,23 @@ public final class SliceCheckpoint {
 
     private final long position;
     private final boolean isRetained;
-    private final List<Long> sliceDigests;
+    private final SliceDigests sliceDigests;
     private final List<PieceReports<SliceFile>> files;
 
     private SliceCheckpoint(
-            long position, boolean isRetained, List<Long> sliceDigests, List<PieceReports<SliceFile>> files) {
+            long position, boolean isRetained, SliceDigests sliceDigests, List<PieceReports<SliceFile>> files) {
         this.position = position;
         this.isRetained = isRetained;
         this.sliceDigests = sliceDigests;
         this.files = files;
     }
 
-    public static SliceCheckpoint createEmpty(
-            long position, boolean isRetained, BucketDigests digests, int sliceCount) {
+    public static SliceCheckpoint createEmpty(long position, boolean isRetained, SliceDigests digests) {
         return new SliceCheckpoint(
                 position,
                 isRetained,
-                IntStream.range(0, sliceCount)
-                        .mapToObj(slice -> digests.getSliceDigest(slice, sliceCount))
-                        .toList(),
-                Collections.nCopies(sliceCount, PieceReports.createEmpty()));
+                digests,
+                Collections.nCopies(digests.rowDigests().size(), PieceReports.createEmpty()));
     }
 
     public long getPosition() {
@@ -64,8 +60,8 @@ public final class SliceCheckpoint {
                 .sum();
     }
 
-    public boolean hasExpectedDigest(SliceFile file) {
-        return file.summary().rowDigest() == sliceDigests.get(file.slice());
+    public boolean hasExpectedDigests(FileReport report) {
+        return sliceDigests.matchesReport(report.files(), SliceFile::slice, SliceFile::summary, report.changeDigest());
     }
 
     public boolean contradictsConfirmed(SliceFile file) {
@@ -83,7 +79,7 @@ public final class SliceCheckpoint {
 
     void encode(ByteWriter writer) {
         writer.writeVarLong(position).writeBoolean(isRetained);
-        writer.writeList(sliceDigests, (digest, output) -> output.writeLong(digest));
+        sliceDigests.encode(writer);
         writer.writeList(files, (reports, output) -> reports.encode(output, SliceFile::encode));
     }
 
@@ -91,7 +87,7 @@ public final class SliceCheckpoint {
         return new SliceCheckpoint(
                 reader.readVarLong(),
                 reader.readBoolean(),
-                reader.readList(ByteReader::readLong),
+                SliceDigests.decode(reader),
                 reader.readList(input -> PieceReports.decode(input, SliceFile::decode)));
     }
 }

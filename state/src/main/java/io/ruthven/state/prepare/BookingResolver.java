@@ -72,7 +72,8 @@ final class BookingResolver {
                 offset++;
             } else if (command instanceof OpeningBatch openings) {
                 if (!mayBeOld[offset]) {
-                    bookings.addBooking(index, new PreparedOpeningBatch(openings, hashes[offset], uncheckedKeys, reference));
+                    bookings.addBooking(
+                            index, new PreparedOpeningBatch(openings, hashes[offset], uncheckedKeys, reference));
                 }
                 offset++;
             }

@@ -103,7 +103,8 @@ public final class PreparedOpeningBatch extends PreparedBooking {
     }
 
     /** Also sets the row's scales. Returns null for an amount with excess decimals, or one that may overflow. */
-    private @Nullable PreparedChange convertRow(OpeningRows.Cursor cursor, int row, InstrumentView instruments, int index) {
+    private @Nullable PreparedChange convertRow(
+            OpeningRows.Cursor cursor, int row, InstrumentView instruments, int index) {
         int quantityScale = instruments.getQuantityScale(index);
         int cashScale = quantityScale + instruments.getPriceScale(index) + instruments.getMultiplierScale(index);
         int quantityExponent = quantityScale - cursor.getQuantityScale();

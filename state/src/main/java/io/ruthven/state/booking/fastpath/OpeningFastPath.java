@@ -34,7 +34,8 @@ public final class OpeningFastPath {
         }
         PreparedChange change = effects.change();
         int epochDay = opening.getEpochDay();
-        if (!isPlainOpening(change, epochDay) || !context.book().tryAddChanges(change, null, RowDates.encodeOpening(epochDay))) {
+        if (!isPlainOpening(change, epochDay)
+                || !context.book().tryAddChanges(change, null, RowDates.encodeOpening(epochDay))) {
             return false;
         }
         context.recorder().recordEncodedBooking(opening, effects.record(), principal);
@@ -76,7 +77,9 @@ public final class OpeningFastPath {
         int accountId = change.accountId();
         int instrumentId = change.instrumentId();
         return !context.catalogs().getReference().hasLockedUnits(instrumentId)
-                && context.getActions().getSplitsAfter(instrumentId, epochDay - 1).isEmpty()
+                && context.getActions()
+                        .getSplitsAfter(instrumentId, epochDay - 1)
+                        .isEmpty()
                 && (context.catalogs().findShards() == null
                         ? !context.hasBalanceBefore(accountId, instrumentId, epochDay)
                         : !context.book().mayHaveRow(accountId, instrumentId));
