@@ -85,6 +85,7 @@ final class CheckedBook implements LiveBook.Listener {
                         .filter(account -> holdsAccount(account.id()))
                         .toList());
         assertThat(contents.decodeAccountEntries().toString()).doesNotContain("damaged");
+        cluster.getModel().getAttributes().checkAttributes(contents);
         return contents;
     }
 

@@ -36,6 +36,7 @@ import io.ruthven.protocol.command.Resend;
 import io.ruthven.protocol.command.RestoreMarks;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Selection;
+import io.ruthven.protocol.command.SetAttributes;
 import io.ruthven.protocol.command.SetRetention;
 import io.ruthven.protocol.command.SliceReport;
 import io.ruthven.protocol.command.StartSharding;
@@ -90,6 +91,14 @@ final class AdminCommandHandler {
             // No cut depends on it, so its record is that of a command without an effect.
             return recordResult(new AdvanceLogTime(), applyCommand(command), principal);
         }
+        if (command instanceof SetAttributes change) {
+            // A reader of the history may start at any record, so the record has the indexes of the names.
+            Result result = applyCommand(change);
+            return recordResult(
+                    result.isSuccess() ? new AttributeRules(catalogs).addNameIndexes(change) : change,
+                    result,
+                    principal);
+        }
         Command recorded = command;
         ReferenceCatalog reference = catalogs.getReference();
         if (command instanceof UpdateAccount update) {
@@ -125,13 +134,14 @@ final class AdminCommandHandler {
             case PUT_ACCOUNT -> applyAction(() -> ledger.putAccount(((PutAccount) command).account()));
             case PUT_ACCOUNTS ->
                 applyAction(() -> ((PutAccounts) command).listAccounts().forEach(ledger::putAccount));
+            case SET_ATTRIBUTES -> new AttributeRules(catalogs).setAttributes((SetAttributes) command);
             case MARKS_CHUNK ->
                 applyUnlessDecided(command, marks.checkChunk((MarksChunk) command, catalogs.getReference()));
             case COMMIT_MARKS, COMMIT_DATED_MARKS ->
                 applyUnlessDecided(command, marks.checkCommit(toDatedCommit(command), getOldestPosition()));
             case RESTORE_MARKS -> applyUnlessDecided(command, marks.checkFragment((RestoreMarks) command));
             case CREATE_CUT -> createCut((CreateCut) command);
-            case CREATE_PAST_CUT -> createPastCut((CreatePastCut) command);
+            case CREATE_PAST_CUT, CREATE_FORMAT_2_PAST_CUT -> createPastCut((CreatePastCut) command);
             case DESCRIBE_CUT -> describeCut((DescribeCut) command);
             case ADVANCE_LOG_TIME -> Result.ofApplied(log.getPosition());
             case RELEASE_CUT ->
@@ -247,7 +257,9 @@ final class AdminCommandHandler {
             case PUT_INSTRUMENT,
                     PUT_ACCOUNT,
                     PUT_ACCOUNTS,
+                    SET_ATTRIBUTES,
                     CREATE_PAST_CUT,
+                    CREATE_FORMAT_2_PAST_CUT,
                     ADVANCE_LOG_TIME,
                     DISMISS_PENDING,
                     GENESIS,
@@ -382,8 +394,10 @@ final class AdminCommandHandler {
         if (position < getOldestPosition() && cuts.findCut(position) == null) {
             return Result.ofRejected(Reason.HISTORY_DELETED);
         }
-        return cuts.addPastCut(
-                        describeRequest(position, new CreateCut(request.requestId(), ""), "", null), log.getVersion())
+        boolean isFormat2 = request.prefersFormat2() && position >= log.getVersion4Position();
+        CreateCut cut =
+                new CreateCut(request.requestId(), "", isFormat2 ? CutRoot.FORMAT_VERSION : CreateCut.FORMAT_VERSION);
+        return cuts.addPastCut(describeRequest(position, cut, "", null), log.getVersion())
                 ? Result.ofDuplicate(position)
                 : Result.ofRejected(Reason.CUT_EXPIRED);
     }

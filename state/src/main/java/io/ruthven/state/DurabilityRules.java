@@ -1,5 +1,6 @@
 package io.ruthven.state;
 
+import io.ruthven.protocol.command.AttributeOwner;
 import io.ruthven.protocol.command.CheckpointSlices;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.DrainShard;
@@ -14,6 +15,7 @@ import io.ruthven.protocol.command.RegisterShard;
 import io.ruthven.protocol.command.RemoveCopy;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.RetractHeld;
+import io.ruthven.protocol.command.SetAttributes;
 import io.ruthven.protocol.command.ShardOrigin;
 import io.ruthven.protocol.slice.CopyState;
 import io.ruthven.state.catalog.Catalogs;
@@ -50,6 +52,10 @@ final class DurabilityRules {
             shards.getDurability().addBulkChanges(batch.rows().getRowCount());
         } else if (shards != null && command instanceof PutAccounts accounts) {
             shards.getDurability().addBulkChanges(accounts.getAccountCount());
+        } else if (shards != null
+                && command instanceof SetAttributes change
+                && change.getOwner() == AttributeOwner.ACCOUNT) {
+            shards.getDurability().addBulkChanges(change.getTargetCount());
         }
     }
 

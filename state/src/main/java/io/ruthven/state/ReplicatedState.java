@@ -95,6 +95,7 @@ final class ReplicatedState {
                 ledger.getSourceStatistics(),
                 reference.getInstruments(),
                 catalogs.findShards() == null ? reference.getAccounts() : List.of(),
+                reference.getAttributes(),
                 catalogs.getMarks().findCutMarks(cut.marksVersion(), reference),
                 positions.takeSnapshot(),
                 () -> CutSplits.listEntries(reference),

@@ -11,6 +11,7 @@ import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Adjustment;
+import io.ruthven.protocol.command.AttributeOwner;
 import io.ruthven.protocol.command.Attributes;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Command;
@@ -210,6 +211,7 @@ class ChangeExtractorTest {
         private final StateFixture state;
         private final PositionStore rows = new PositionStore(PositionSettings.createSmall(1), Runnable::run);
         private final Map<Integer, Account> accounts = new TreeMap<>();
+        private final Map<Integer, Attributes> attributes = new TreeMap<>();
         private final Map<Long, Integer> scalesByKey = new TreeMap<>();
         private long position;
 
@@ -223,6 +225,12 @@ class ChangeExtractorTest {
             assertThat(readRows(rows)).as(description).isEqualTo(readRows(state.machine.getPositions()));
             assertThat(List.copyOf(accounts.values()))
                     .isEqualTo(List.copyOf(state.machine.getReferenceData().getAccounts()));
+            accounts.keySet()
+                    .forEach(id -> assertThat(attributes.getOrDefault(id, Attributes.NONE))
+                            .isEqualTo(state.machine
+                                    .getReferenceData()
+                                    .getAttributes()
+                                    .getAttributes(AttributeOwner.ACCOUNT, id)));
             scalesByKey.forEach((key, scales) -> {
                 Instrument instrument = state.machine.getReferenceData().findInstrument(RowKey.getInstrumentId(key));
                 assertThat(scales).isEqualTo(256 * instrument.getCashScale() + instrument.quantityScale());
@@ -277,7 +285,9 @@ class ChangeExtractorTest {
 
         @Override
         public void setAttributes(int accountId, Attributes changes) {
-            throw new AssertionError("no generated command sets attributes");
+            attributes.put(
+                    accountId,
+                    attributes.getOrDefault(accountId, Attributes.NONE).withChanges(changes));
         }
     }
 }

@@ -59,6 +59,7 @@ class ShardedDifferentialTest {
                         CommandType.DELETE_HISTORY,
                         CommandType.DELETE_UNUSED_HISTORY,
                         CommandType.CREATE_PAST_CUT,
+                        CommandType.CREATE_FORMAT_2_PAST_CUT,
                         CommandType.CHECKSUM_REPORT);
         assertThat(outcomes).contains("FILL ROW_HAS_BALANCE", "OPENING_POSITION ROW_HAS_BALANCE", "renewal");
     }

@@ -11,6 +11,7 @@ import io.ruthven.protocol.command.Adjustment;
 import io.ruthven.protocol.command.AdvanceLogTime;
 import io.ruthven.protocol.command.AliasCheck;
 import io.ruthven.protocol.command.AssignCopy;
+import io.ruthven.protocol.command.AttributeOwner;
 import io.ruthven.protocol.command.BindIdRecipe;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Checkpoint;
@@ -64,6 +65,7 @@ import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.RowReport;
 import io.ruthven.protocol.command.RowValues;
 import io.ruthven.protocol.command.Selection;
+import io.ruthven.protocol.command.SetAttributes;
 import io.ruthven.protocol.command.SetRetention;
 import io.ruthven.protocol.command.SliceReport;
 import io.ruthven.protocol.command.Split;
@@ -84,6 +86,7 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -121,6 +124,7 @@ final class TinyBookGenerator {
                         new PutAccount(new Account(1, name, "")),
                         createPutAccounts(new Account(2, name, ""), new Account(1, name + "\u00e9", name)),
                         new UpdateAccount(new Account(2, name, name), Set.of(UpdateAccount.Field.DESK)));
+            case 22, 23 -> List.of(generateAttributes(name), generateAttributes(name));
             case 11 -> generateMarks(name).toCommands();
             case 12 ->
                 generateMarks(name)
@@ -176,6 +180,7 @@ final class TinyBookGenerator {
                 new SetRetention(random.nextInt(2) * 1000L),
                 new DeleteHistory(position / 2),
                 new CreatePastCut(name, position),
+                new CreatePastCut(name, position, true),
                 new DescribeCut(position, new UUID(1, 2), StateFixture.START_MICROS, ""),
                 new AdvanceLogTime(),
                 new ResetLogTime(),
@@ -252,6 +257,24 @@ final class TinyBookGenerator {
         };
         bookings.add(command);
         return command;
+    }
+
+    /** Some targets are unknown or retired, and accounts and instruments compete for one name. */
+    private SetAttributes generateAttributes(String value) {
+        boolean isAccount = random.nextBoolean();
+        List<String> names = List.of(
+                random.nextInt(9) == 0 ? "shared" : (isAccount ? "entity" : "sector") + random.nextInt(3),
+                isAccount ? "region" : "rating");
+        SetAttributes.Builder builder =
+                new SetAttributes.Builder(isAccount ? AttributeOwner.ACCOUNT : AttributeOwner.INSTRUMENT, names);
+        for (int count = random.nextInt(4); count > 0; count--) {
+            builder.tryAddTarget(
+                    isAccount ? 1 + random.nextInt(random.nextInt(9) == 0 ? 99 : 2) : selectInstrument(),
+                    random.nextBoolean()
+                            ? Map.of(names.get(random.nextInt(2)), "")
+                            : Map.of(names.get(0), value, names.get(1), "\u00e9"));
+        }
+        return builder.takeCommand();
     }
 
     private static PutAccounts createPutAccounts(Account... accounts) {

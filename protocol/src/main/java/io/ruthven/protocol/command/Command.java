@@ -10,6 +10,7 @@ public sealed interface Command
                 PutInstrument,
                 PutAccount,
                 PutAccounts,
+                SetAttributes,
                 UpdateInstrument,
                 UpdateAccount,
                 MarksChunk,

@@ -52,6 +52,8 @@ public enum CommandType {
     BIND_ID_RECIPE(62, Category.ADMINISTRATION, 4),
     OPENING_BATCH(73, Category.ADMINISTRATION, 4),
     PUT_ACCOUNTS(95, Category.ADMINISTRATION, 4),
+    SET_ATTRIBUTES(110, Category.ADMINISTRATION, 4),
+    CREATE_FORMAT_2_PAST_CUT(111, Category.CUT, 4),
     START_SHARDING(70, Category.INTERNAL, 4),
     REGISTER_SHARD(71, Category.SHARD, 4),
     ASSIGN_COPY(72, Category.INTERNAL, 4),
@@ -142,7 +144,8 @@ public enum CommandType {
         return switch (this) {
             case FILL, CANCEL, CORRECTION, GROUP, OPENING_POSITION, ADJUSTMENT, TRANSFER, EXPIRY, SPLIT -> true;
             case CHECKED_CANCEL, CHECKED_CORRECTION, DELIVERING_EXPIRY, REVERSAL -> true;
-            case OPENING_BATCH, PUT_ACCOUNTS -> true;
+            case OPENING_BATCH, PUT_ACCOUNTS, SET_ATTRIBUTES -> true;
+            case CREATE_FORMAT_2_PAST_CUT -> false;
             case UPDATE_INSTRUMENT, UPDATE_ACCOUNT, QUANTITY_CANCEL, ALIASED_GROUP -> true;
             case RETIREMENT, DELETE_UNUSED_HISTORY, DEFINE_SOURCE, FINISH_DATE, BIND_ID_RECIPE -> false;
             case CREATE_CUT, RELEASE_CUT, SET_RETENTION, PIN_END_OF_DAY, FREEZE_DATES, CLOSE_DATES, DISMISS_PENDING ->
@@ -198,7 +201,9 @@ public enum CommandType {
             case COMMIT_MARKS -> CommitMarks.decodeBody(reader);
             case COMMIT_DATED_MARKS -> CommitDatedMarks.decodeBody(reader);
             case RESTORE_MARKS -> RestoreMarks.decodeBody(reader);
-            case CREATE_PAST_CUT -> CreatePastCut.decodeBody(reader);
+            case CREATE_PAST_CUT -> CreatePastCut.decodeBody(reader, false);
+            case CREATE_FORMAT_2_PAST_CUT -> CreatePastCut.decodeBody(reader, true);
+            case SET_ATTRIBUTES -> SetAttributes.decodeBody(reader);
             case DESCRIBE_CUT -> DescribeCut.decodeBody(reader);
             case ADVANCE_LOG_TIME -> new AdvanceLogTime();
             case DELETE_HISTORY -> DeleteHistory.decodeBody(reader, true);

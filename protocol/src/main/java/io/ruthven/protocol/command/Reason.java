@@ -92,6 +92,8 @@ public enum Reason {
     ID_RECIPE_DIFFERS(
             "the source builds the IDs of this trade date by another recipe; replay the report with a gateway of this release",
             FORBIDDEN),
+    TOO_MANY_ATTRIBUTES("a cluster has at most 16 attribute names for accounts, and 16 for instruments", MALFORMED),
+    ATTRIBUTE_NAME_TAKEN("accounts and instruments cannot have attributes of the same name", CONTENTS_DIFFER),
     ;
 
     private static final Reason[] VALUES = values();

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.AttributeOwner;
 import io.ruthven.protocol.command.Attributes;
 import io.ruthven.protocol.command.ExchangeRate;
 import io.ruthven.protocol.command.Instrument;
@@ -45,8 +46,8 @@ class PieceFileTest {
     @Test
     void decodesAndEncodesTheTestVector() {
         List<AttributeName> names = List.of(
-                new AttributeName(AttributeName.Kind.ACCOUNT, 0, "region"),
-                new AttributeName(AttributeName.Kind.INSTRUMENT, 0, "sector"));
+                new AttributeName(AttributeOwner.ACCOUNT, 0, "region"),
+                new AttributeName(AttributeOwner.INSTRUMENT, 0, "sector"));
         List<InstrumentEntry> instruments = List.of(
                 new InstrumentEntry(new Instrument(300, "X", BigDecimal.ONE), createAttribute("IT")),
                 new InstrumentEntry(new Instrument(305, "Y", "EUR", BigDecimal.ONE, 9, 0), Attributes.NONE));

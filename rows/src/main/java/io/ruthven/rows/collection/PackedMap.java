@@ -59,6 +59,13 @@ public final class PackedMap<V> {
         return index < 0 ? null : leaf.getCachedValue(index, decoder);
     }
 
+    /** Returns a reader of exactly the encoded value of {@code key}, without decoding it. */
+    public @Nullable ByteReader findEncoding(int key) {
+        PackedLeaf<V> leaf = getLeaf(key);
+        int index = leaf.searchKey(key);
+        return index < 0 ? null : leaf.openValue(index);
+    }
+
     /** Returns this map itself if {@code key} already has a value with the same encoding. */
     public PackedMap<V> put(int key, V value) {
         ByteWriter writer = new ByteWriter();

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param sources in ascending order of trade date, then source
  * @param instruments in ascending order of ID; the same object while unchanged, so that its encoding is reused
  * @param accounts likewise
+ * @param attributes which only format 2 renders
  * @param splits lists the splits of format 2, on any thread
  * @param isSharded whether shard servers render the accounts and the rows
  * @param bucketDigests the row digests that the rules have computed
@@ -35,6 +36,7 @@ public record CutSource(
         List<SourceStatistics> sources,
         Collection<Instrument> instruments,
         Collection<Account> accounts,
+        AttributeTables attributes,
         @Nullable MarksVersion marks,
         CompletionStage<PositionSnapshot> positions,
         Supplier<List<SplitEntry>> splits,
@@ -42,7 +44,7 @@ public record CutSource(
         long[] bucketDigests) {
     private static final MarksVersion NO_MARKS = MarksVersion.ofChunks("", List.of(), List.of());
 
-    /** Creates the source of an unsharded cut without splits and digests. */
+    /** Creates the source of an unsharded cut without attributes, splits and digests. */
     public CutSource(
             CutInfo info,
             long previousEndOfDayPosition,
@@ -57,11 +59,38 @@ public record CutSource(
                 sources,
                 instruments,
                 accounts,
+                AttributeTables.EMPTY,
                 marks,
                 positions,
                 List::of,
                 false,
                 new long[Slices.BUCKET_COUNT]);
+    }
+
+    /** Returns the same state as a cut of {@code formatVersion}. */
+    public CutSource withFormat(int formatVersion) {
+        CutInfo changed = new CutInfo(
+                info.position(),
+                info.clusterId(),
+                info.requestId(),
+                info.timestampMicros(),
+                formatVersion,
+                info.marksVersion(),
+                info.endOfDay(),
+                info.rowCount(),
+                info.checksum());
+        return new CutSource(
+                changed,
+                previousEndOfDayPosition,
+                sources,
+                instruments,
+                accounts,
+                attributes,
+                marks,
+                positions,
+                splits,
+                isSharded,
+                bucketDigests);
     }
 
     MarksVersion getMarksOrEmpty() {

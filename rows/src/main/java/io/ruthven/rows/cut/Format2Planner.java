@@ -3,6 +3,7 @@ package io.ruthven.rows.cut;
 import io.ruthven.protocol.command.ExchangeRate;
 import io.ruthven.protocol.command.MarksVersion;
 import io.ruthven.protocol.command.SourceStatistics;
+import io.ruthven.protocol.cut.AttributeName;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutHeader;
 import io.ruthven.protocol.cut.CutPart;
@@ -42,8 +43,12 @@ final class Format2Planner {
 
         MarksVersion marks = source.getMarksOrEmpty();
         IdSection markSection = sections.encodeMarks(marks);
-        List<CompletableFuture<CutPart>> referenceParts =
-                job.addParts(sections.encodeInstruments(source.instruments()));
+        List<CompletableFuture<CutPart>> referenceParts = new ArrayList<>();
+        addCompleted(
+                referenceParts,
+                SectionWriter.encodeParts(
+                        PieceSection.ATTRIBUTE_NAMES, source.attributes().getNames(), AttributeName::encode));
+        referenceParts.addAll(job.addParts(sections.encodeInstruments(source.instruments(), source.attributes())));
         referenceParts.addAll(job.addParts(markSection));
         addCompleted(
                 referenceParts,
@@ -58,7 +63,7 @@ final class Format2Planner {
             return describeShardedCut(
                     header, headerPiece, referencePiece, markSection.getByteCount(), source.bucketDigests());
         }
-        IdSection accounts = sections.encodeAccounts(source.accounts());
+        IdSection accounts = sections.encodeAccounts(source.accounts(), source.attributes());
         RenderedPiece slicePiece = renderer.planRows(job, job.addParts(accounts), rows, expediter);
         return describeWholeCut(
                 header,

@@ -188,6 +188,7 @@ class Format2RenderTest {
                 SOURCES,
                 instruments.values(),
                 accounts.values(),
+                AttributeTables.EMPTY,
                 MarksVersion.of("close", marks, RATES),
                 store.takeSnapshot(),
                 () -> SPLITS,

@@ -27,6 +27,7 @@ import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Responder;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.rows.cut.AttributeTables;
 import io.ruthven.rows.cut.CutRenderer;
 import io.ruthven.rows.cut.CutSource;
 import io.ruthven.rows.position.PositionSettings;
@@ -397,6 +398,7 @@ class CutServiceTest {
                 List.of(),
                 List.of(),
                 List.of(),
+                AttributeTables.EMPTY,
                 null,
                 store.takeSnapshot(),
                 List::of,

@@ -163,6 +163,7 @@ final class AnswerChecker {
         if (!cut.getSlices().equals(slices)) {
             throw new AssertionError("cut " + position + " has the slices " + cut.getSlices() + "; expected " + slices);
         }
+        model.getAttributes().checkAttributes(cut);
         if (!cut.hasAllSlices()) {
             checkPartialCut(cut);
             return;

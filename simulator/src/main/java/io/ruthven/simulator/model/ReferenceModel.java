@@ -25,6 +25,7 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.ReleaseCut;
 import io.ruthven.protocol.command.RestoreMarks;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.SetAttributes;
 import io.ruthven.protocol.command.StartSharding;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.command.UpdateAccount;
@@ -61,6 +62,7 @@ public final class ReferenceModel {
 
     private final BookingModel bookingModel = new BookingModel();
     private final Book book = bookingModel.book;
+    private final AttributeModel attributes = new AttributeModel();
     private final MarksModel marks = new MarksModel(book);
     private final Map<Command, List<Result>> loggedResults = new HashMap<>();
     private final Map<String, Long> cutsByRequestId = new HashMap<>();
@@ -114,6 +116,10 @@ public final class ReferenceModel {
 
     public long getSkippedCommandCount() {
         return skippedCommandCount;
+    }
+
+    public AttributeModel getAttributes() {
+        return attributes;
     }
 
     public int getVersion() {
@@ -371,6 +377,8 @@ public final class ReferenceModel {
                     stated.id(),
                     (update.statedFields().contains(UpdateAccount.Field.NAME) ? stated : current).name(),
                     (update.statedFields().contains(UpdateAccount.Field.DESK) ? stated : current).desk())));
+        } else if (command instanceof SetAttributes change) {
+            return attributes.applyCommand(change, book);
         } else if (command instanceof PutInstrument put) {
             if (book.retiredIds.contains(put.instrument().id())) {
                 return false;

@@ -9,6 +9,7 @@ import io.ruthven.protocol.command.CommitDatedMarks;
 import io.ruthven.protocol.command.CommitMarks;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.DeleteHistory;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.PinEndOfDay;
@@ -238,7 +239,8 @@ public final class Workload {
 
     private void startTableOperation(SimulatedClient client) {
         String desk = "desk-" + random.nextInt(3);
-        switch (random.nextInt(3)) {
+        switch (random.nextInt(Feature.ATTRIBUTES.isActiveIn(cluster.getModel().getVersion()) ? 5 : 3)) {
+            case 3, 4 -> client.submitCommand(AttributeGenerator.createCommand(scheduler));
             case 0 -> {
                 Account account = new Account(drawAccountId(), generator.createName("renamed"), desk);
                 boolean statesOnlyName = cluster.isSharded() && random.nextBoolean();

@@ -29,7 +29,13 @@ public final class CatalogReads {
     /** Returns whether applying {@code command} to {@code live} may read a file. Does no I/O. */
     public static boolean mayReadFile(Catalogs live, Command command) {
         return switch (command.getType()) {
-            case CREATE_CUT, CREATE_PAST_CUT, PIN_END_OF_DAY, RELEASE_CUT, SET_RETENTION, DELETE_HISTORY -> true;
+            case CREATE_CUT,
+                    CREATE_PAST_CUT,
+                    CREATE_FORMAT_2_PAST_CUT,
+                    PIN_END_OF_DAY,
+                    RELEASE_CUT,
+                    SET_RETENTION,
+                    DELETE_HISTORY -> true;
             case DELETE_UNUSED_HISTORY, MARKS_CHUNK, COMMIT_MARKS, COMMIT_DATED_MARKS -> true;
             case CHECKPOINT, CHECKPOINT_SLICES -> live.getCuts().getRetentionSeconds() > 0;
             case CHECKSUM_REPORT -> !live.getCuts().isInMemory(((ChecksumReport) command).position());
@@ -43,7 +49,7 @@ public final class CatalogReads {
     public void readEntries(Command command) {
         switch (command.getType()) {
             case CREATE_CUT -> readRequest(((CreateCut) command).requestId(), ((CreateCut) command).marksVersion());
-            case CREATE_PAST_CUT -> {
+            case CREATE_PAST_CUT, CREATE_FORMAT_2_PAST_CUT -> {
                 readRequest(((CreatePastCut) command).requestId(), "");
                 cuts.findCut(((CreatePastCut) command).position());
             }

@@ -4,13 +4,17 @@ import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.AttributeOwner;
+import io.ruthven.protocol.command.Attributes;
 import io.ruthven.protocol.command.BookedAction;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.IdBlock;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.rows.collection.IdBitmap;
 import io.ruthven.rows.collection.PackedMap;
 import io.ruthven.rows.collection.PersistentMap;
+import io.ruthven.rows.cut.AttributeTables;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -31,6 +35,9 @@ public final class ReferenceCatalog {
 
     /** Replaced whenever an account may have changed. */
     private Object accountsVersion = new Object();
+
+    /** Without the values of accounts once shard servers hold those. */
+    private AttributeTables attributes = AttributeTables.EMPTY;
 
     private PersistentMap<Integer, Version1Action> version1Actions;
     private ActionCatalog actions;
@@ -61,6 +68,7 @@ public final class ReferenceCatalog {
         accountIds = original.accountIds.copy();
         accounts = original.accounts;
         accountsVersion = original.accountsVersion;
+        attributes = original.attributes;
         version1Actions = original.version1Actions;
         actions = original.actions;
         principals = original.principals;
@@ -132,6 +140,14 @@ public final class ReferenceCatalog {
         }
     }
 
+    public AttributeTables getAttributes() {
+        return attributes;
+    }
+
+    public void setAttributes(AttributeTables attributes) {
+        this.attributes = attributes;
+    }
+
     /** From now on, keeps only the IDs of accounts, which {@link #encode} does not write. */
     void discardAccounts() {
         accounts = null;
@@ -147,6 +163,7 @@ public final class ReferenceCatalog {
                 ? Objects.requireNonNull(findInstrument(instrumentId)).symbol()
                 : null;
         instruments = instruments.remove(instrumentId);
+        attributes = attributes.withAttributes(AttributeOwner.INSTRUMENT, instrumentId, Attributes.NONE);
         version1Actions = version1Actions.remove(instrumentId);
         actions = actions.withoutInstrument(instrumentId, symbol, log.getPosition());
         retiredIds = retiredIds.withId(instrumentId);
@@ -248,6 +265,9 @@ public final class ReferenceCatalog {
             lockedUnitIds.encode(writer);
             retiredRowAccountIds.encode(writer);
         }
+        if (Feature.ATTRIBUTES.isActiveIn(version)) {
+            attributes.encode(writer);
+        }
     }
 
     static ReferenceCatalog decode(ByteReader reader, int version) {
@@ -274,6 +294,9 @@ public final class ReferenceCatalog {
         if (version >= 3) {
             catalog.lockedUnitIds = RetiredIds.decode(reader);
             catalog.retiredRowAccountIds = RetiredIds.decode(reader);
+        }
+        if (Feature.ATTRIBUTES.isActiveIn(version)) {
+            catalog.attributes = AttributeTables.decode(reader);
         }
         return catalog;
     }

@@ -2,6 +2,7 @@ package io.ruthven.state.feed;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.command.AttributeOwner;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.FillId;
@@ -10,6 +11,7 @@ import io.ruthven.protocol.command.OpeningRows;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutAccounts;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.SetAttributes;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.feed.ChangeDigests;
@@ -107,12 +109,18 @@ public final class ChangeExtractor {
                     changes.wrap(record.getBuffer(), commandOffset + 1, commandLength - 1), sink::putAccount);
             return null;
         }
-        if (type != CommandType.PUT_ACCOUNT && !FeedEvent.isEventType(type)) {
+        if (type != CommandType.PUT_ACCOUNT && type != CommandType.SET_ATTRIBUTES && !FeedEvent.isEventType(type)) {
             return null;
         }
         Command command = Command.decodeUnframed(record.getBuffer(), commandOffset, commandLength);
         if (command instanceof PutAccount put) {
             sink.putAccount(put.account());
+            return null;
+        }
+        if (command instanceof SetAttributes change) {
+            if (change.getOwner() == AttributeOwner.ACCOUNT) {
+                change.forEachChange((attributes, accountId) -> sink.setAttributes(accountId, attributes));
+            }
             return null;
         }
         for (int bucket = 0; type == CommandType.START_SHARDING && bucket < Slices.BUCKET_COUNT; bucket++) {

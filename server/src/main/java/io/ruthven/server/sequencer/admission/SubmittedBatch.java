@@ -240,7 +240,7 @@ public final class SubmittedBatch {
     private void recordType(CommandType type) {
         addsData |= type.addsData();
         hasOnlyTrades &= type.getCategory() == CommandType.Category.TRADE;
-        hasPastCut |= type == CommandType.CREATE_PAST_CUT;
+        hasPastCut |= isPastCut(type);
         hasCut |= isCut(type);
         mayUnloadMarks |= mayUnloadMarks(type);
         needsPrincipal |= type != CommandType.FILL;
@@ -276,7 +276,11 @@ public final class SubmittedBatch {
     }
 
     private static boolean isCut(CommandType type) {
-        return type == CommandType.CREATE_CUT || type == CommandType.CREATE_PAST_CUT;
+        return type == CommandType.CREATE_CUT || isPastCut(type);
+    }
+
+    private static boolean isPastCut(CommandType type) {
+        return type == CommandType.CREATE_PAST_CUT || type == CommandType.CREATE_FORMAT_2_PAST_CUT;
     }
 
     public boolean hasPastCut() {

@@ -114,7 +114,8 @@ public record CutLookup(
 
     @Override
     public CompletionStage<CutSource> rebuildCut(CutInfo cut) {
-        return store.rebuildCut(cut.position());
+        // The request that states the format of a past cut follows its position, so the replay has not seen it.
+        return store.rebuildCut(cut.position()).thenApply(source -> source.withFormat(cut.formatVersion()));
     }
 
     @Override

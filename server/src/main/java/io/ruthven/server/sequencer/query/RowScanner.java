@@ -74,8 +74,8 @@ public final class RowScanner {
             EntryEncoder encoder = LookupEncoder.ofFilter(
                     filter,
                     filter.table() == Query.Table.ACCOUNTS
-                            ? sections.encodeAccounts(reference.getAccounts())
-                            : sections.encodeInstruments(reference.getInstruments()));
+                            ? sections.encodeAccounts(reference.getAccounts(), reference.getAttributes())
+                            : sections.encodeInstruments(reference.getInstruments(), reference.getAttributes()));
             ByteWriter entries = new ByteWriter();
             int entryCount = 0;
             while (encoder.writeNextEntry(entries)) {
@@ -121,7 +121,8 @@ public final class RowScanner {
         } else if (query.selection() instanceof Selection.Accounts accounts) {
             SliceSource source = new SliceSource(
                     0,
-                    () -> LookupEncoder.ofSelection(accounts, sections.encodeAccounts(reference.getAccounts())),
+                    () -> LookupEncoder.ofSelection(
+                            accounts, sections.encodeAccounts(reference.getAccounts(), reference.getAttributes())),
                     null);
             keepRead(query, source, () -> {}, channel);
         }
@@ -151,9 +152,13 @@ public final class RowScanner {
     }
 
     private EntryEncoder createEncoder(Selection.Rows selection, PositionSnapshot rows, ReferenceCatalog reference) {
-        return new RowEncoder(selection, rows, () -> sections.encodeAccounts(reference.getAccounts()), row -> {
-            RowScales scales = reference.getRowScales(RowKey.getInstrumentId(row.getKey()));
-            return ChangeSink.packScales(scales.quantityScale(), scales.cashScale());
-        });
+        return new RowEncoder(
+                selection,
+                rows,
+                () -> sections.encodeAccounts(reference.getAccounts(), reference.getAttributes()),
+                row -> {
+                    RowScales scales = reference.getRowScales(RowKey.getInstrumentId(row.getKey()));
+                    return ChangeSink.packScales(scales.quantityScale(), scales.cashScale());
+                });
     }
 }
