@@ -1,5 +1,7 @@
 package io.ruthven.shard;
 
+import java.util.HashMap;
+
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.feed.FeedListener;
 import io.ruthven.client.feed.FeedSubscription;
@@ -42,9 +44,14 @@ final class PieceRebuilder {
     private static final long BATCH_DELAY_NS = 20_000_000;
 
     private static final long KEPT_PIECE_TIMEOUT_NS = 60_000_000_000L;
-    private static final int MAX_WAITING_COUNT = 4 * Slices.BUCKET_COUNT;
+    private static final long REQUEST_TIMEOUT_NS = 100_000_000;
+
+    // Clients ask every copy, and only one needs to finish. A replay without requests pauses, and later ends.
+    private static final long PAUSE_TIMEOUT_NS = 400_000_000;
+    private static final long ABANDON_TIMEOUT_NS = 3_000_000_000L;
+
     private static final int RENDER_THREAD_COUNT = 2;
-    private static final int MAX_QUEUED_PAGE_COUNT = 2;
+    private static final int MAX_QUEUED_PAGE_COUNT = 4;
 
     private record PieceKey(long position, int slice) {}
 
@@ -64,6 +71,10 @@ final class PieceRebuilder {
     // Both are in the order of the first request.
     private final Map<PieceKey, CompletableFuture<HeldPiece>> waitingPieces = new LinkedHashMap<>();
     private final Map<PieceKey, HeldPiece> keptPieces = new LinkedHashMap<>();
+
+    /** By cut, the time of its latest request. */
+    private final Map<Long, Long> requestTimesNs = new HashMap<>();
+
     private boolean isRunning;
 
     PieceRebuilder(FeedApplier.Context context, CopyManager copies, long maxBytes) {
@@ -80,26 +91,35 @@ final class PieceRebuilder {
         shardId = context.link().getRegistration().shardId();
     }
 
-    /** Requires that the log has {@code position}. The future completes on the loop. */
+    /**
+     * Requires that the log has {@code position}. The future completes on the loop. It soon fails as unavailable, so that
+     * the client tries the other copies, and its repeated requests show that it still needs the piece.
+     */
     CompletableFuture<HeldPiece> rebuildPiece(long position, int slice) {
         PieceKey key = new PieceKey(position, slice);
         HeldPiece kept = keptPieces.get(key);
         if (kept != null) {
             return CompletableFuture.completedFuture(kept);
         }
-        if (waitingPieces.size() >= MAX_WAITING_COUNT && !waitingPieces.containsKey(key)) {
-            return CompletableFuture.failedFuture(createFailure(
-                    ErrorCode.OVERLOADED, "is rebuilding " + MAX_WAITING_COUNT + " pieces, which is the limit"));
-        }
+        requestTimesNs.put(position, getNowNs());
         if (!isRunning) {
             isRunning = true;
             loop.schedule(BATCH_DELAY_NS, this::startBatch);
         }
-        return waitingPieces.computeIfAbsent(key, absent -> new CompletableFuture<>());
+        return waitingPieces.computeIfAbsent(key, absent -> {
+            CompletableFuture<HeldPiece> result = new CompletableFuture<>();
+            loop.schedule(REQUEST_TIMEOUT_NS, () -> {
+                if (waitingPieces.remove(key, result)) {
+                    result.completeExceptionally(createFailure(ErrorCode.UNAVAILABLE, "is rebuilding cut " + position));
+                }
+            });
+            return result;
+        });
     }
 
     /** Adds the slices that are not yet requested, as far as they fit: a download asks for only a few at a time. */
     private void startBatch() {
+        requestTimesNs.keySet().removeIf(position -> measureIdleNs(position) > ABANDON_TIMEOUT_NS);
         if (waitingPieces.isEmpty()) {
             isRunning = false;
             return;
@@ -122,14 +142,16 @@ final class PieceRebuilder {
                 break;
             }
             slices.add(slice);
-            waitingPieces.putIfAbsent(new PieceKey(position, slice), new CompletableFuture<>());
         }
         copies.getLoader().loadEarlierCopies(slices, position, batch -> new Replay(position, slices, batch).start());
     }
 
     private void keepPiece(PieceKey key, HeldPiece piece) {
         keptPieces.put(key, piece);
-        Objects.requireNonNull(waitingPieces.remove(key)).complete(piece);
+        CompletableFuture<HeldPiece> result = waitingPieces.remove(key);
+        if (result != null) {
+            result.complete(piece);
+        }
         loop.schedule(KEPT_PIECE_TIMEOUT_NS, () -> releasePiece(key, piece));
     }
 
@@ -151,6 +173,15 @@ final class PieceRebuilder {
         }
     }
 
+    private long measureIdleNs(long position) {
+        Long requestNs = requestTimesNs.get(position);
+        return requestNs == null ? Long.MAX_VALUE : getNowNs() - requestNs;
+    }
+
+    private long getNowNs() {
+        return client.getPlatform().getClock().getMonotonicNs();
+    }
+
     private RequestFailedException createFailure(ErrorCode code, String predicate) {
         return new RequestFailedException(code, "shard server " + shardId + " " + predicate);
     }
@@ -164,6 +195,7 @@ final class PieceRebuilder {
         private final Map<Integer, SliceSnapshot> snapshots = new ConcurrentSkipListMap<>();
         private @Nullable FeedSubscription subscription;
         private int queuedPageCount;
+        private boolean isPaused;
         private long term;
 
         Replay(long position, List<Integer> slices, CopyLoader.Batch batch) {
@@ -193,11 +225,15 @@ final class PieceRebuilder {
             FeedSubscription feed = Objects.requireNonNull(subscription);
             if (page.position() < position) {
                 threads.applyPage(temporaryCopies, page, List.of(), () -> {
-                    if (queuedPageCount-- == MAX_QUEUED_PAGE_COUNT) {
-                        feed.resume();
+                    queuedPageCount--;
+ if (isPaused) {
+ isPaused = false;
+                        resumeIfRequested(feed);
                     }
                 });
-                return ++queuedPageCount < MAX_QUEUED_PAGE_COUNT;
+                queuedPageCount++;
+                isPaused = queuedPageCount >= MAX_QUEUED_PAGE_COUNT || measureIdleNs(position) > PAUSE_TIMEOUT_NS;
+                return !isPaused;
             }
             feed.close();
             if (page.position() == position && FeedApplier.isCut(page)) {
@@ -225,6 +261,18 @@ final class PieceRebuilder {
             snapshots.forEach((slice, snapshot) ->
                     keepPiece(new PieceKey(position, slice), new HeldPiece(term, renderer.renderSlice(snapshot))));
             finishBatch(ErrorCode.UNAVAILABLE, "has failed to rebuild a slice of cut " + position);
+        }
+
+        private void resumeIfRequested(FeedSubscription feed) {
+            long idleNs = measureIdleNs(position);
+            if (idleNs <= PAUSE_TIMEOUT_NS) {
+                feed.resume();
+            } else if (idleNs <= ABANDON_TIMEOUT_NS) {
+                loop.schedule(BATCH_DELAY_NS, () -> resumeIfRequested(feed));
+            } else {
+                feed.close();
+                finishBatch(ErrorCode.UNAVAILABLE, "has abandoned the rebuild of cut " + position);
+            }
         }
 
         /** Fails the requests of the batch that have no piece. The next batch follows the render, which frees the pages. */
