@@ -1,13 +1,10 @@
 package io.ruthven.shard;
 
-import java.util.HashMap;
-
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.feed.FeedListener;
 import io.ruthven.client.feed.FeedSubscription;
 import io.ruthven.protocol.cut.PartPool;
 import io.ruthven.protocol.feed.FeedPage;
-import io.ruthven.protocol.slice.Slices;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request.SubscribeToFeed;
 import io.ruthven.protocol.wire.RequestFailedException;
@@ -21,6 +18,7 @@ import io.ruthven.server.cut.PieceSource.HeldPiece;
 import io.ruthven.shard.SliceCopies.Copy;
 import io.ruthven.shard.extension.EventTask;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -226,8 +224,8 @@ final class PieceRebuilder {
             if (page.position() < position) {
                 threads.applyPage(temporaryCopies, page, List.of(), () -> {
                     queuedPageCount--;
- if (isPaused) {
- isPaused = false;
+                    if (isPaused) {
+                        isPaused = false;
                         resumeIfRequested(feed);
                     }
                 });

@@ -20,6 +20,10 @@ final class DensityEstimate {
 
     /** Updates the estimate once the chunks since the last update have the size of a page, in bytes or in fills. */
     void addChunk(FeedChunk chunk) {
+        if (chunk.event() != null && chunk.event().isMarker()) {
+            // The checks of 256 buckets would make a current subscriber seem late, so that it waits behind the scans.
+            return;
+        }
         byteCount += chunk.bytes().length;
         positionCount += chunk.end().position() - chunk.start().position();
         if (Math.max(byteCount, positionCount * FILL_BYTES) >= limits.getPageBytes()) {
