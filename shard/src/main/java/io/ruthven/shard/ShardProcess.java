@@ -14,11 +14,8 @@ import io.ruthven.server.settings.ShardSettings;
 import io.ruthven.shard.file.SliceRewind;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.DiskDirectory;
-import io.ruthven.storage.sealed.SealedFileNames;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,14 +30,14 @@ public final class ShardProcess extends ServerProcess {
 
     /** Does {@link SliceRewind#moveForeignFiles} for a stopped shard server, with its credential. */
     public static List<String> rewindFiles(Path configFile, int shardId, Path dataDirectory) {
-        if (!Files.isRegularFile(dataDirectory.resolve(SealedFileNames.SHARD_IDENTITY))) {
-            throw new ConfigException(dataDirectory + " is not the data directory of a shard server");
-        }
         try (DataDirectory directory = DiskDirectory.open(dataDirectory);
                 RuthvenClient client = RuthvenClient.connect(
                         ClusterConfig.loadForReplica(configFile, shardId), ClientSettings.DEFAULT)) {
-            UUID clusterId = Objects.requireNonNull(ShardIdentity.readFile(directory, shardId))
-                    .clusterId();
+            ShardIdentity identity = ShardIdentity.readFile(directory, shardId);
+            if (identity == null) {
+                throw new ConfigException(dataDirectory + " is not the data directory of a shard server");
+            }
+            UUID clusterId = identity.clusterId();
             client.getSliceMap().join();
             if (!clusterId.equals(client.getClusterId())) {
                 throw new ConfigException("the data directory belongs to cluster " + clusterId

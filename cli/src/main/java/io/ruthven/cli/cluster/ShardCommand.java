@@ -19,6 +19,7 @@ import io.ruthven.protocol.wire.SliceStatus;
 import io.ruthven.shard.ShardProcess;
 import io.ruthven.shard.file.SliceRewind;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -161,6 +162,9 @@ public final class ShardCommand {
 
         @Override
         protected ExitStatus runCommand() {
+            if (!Files.isDirectory(dataDirectory)) {
+                throw new UsageException("--data-directory " + dataDirectory + " does not exist");
+            }
             List<String> movedNames = ShardProcess.rewindFiles(configFile, id, dataDirectory);
             printResult(new JsonObject()
                     .put("id", id)
