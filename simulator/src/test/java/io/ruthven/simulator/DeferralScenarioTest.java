@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.client.ClientSettings;
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
@@ -70,8 +71,12 @@ class DeferralScenarioTest {
     @Test
     void instrumentWhoseEveryFillReadsIsDeferredOnce() {
         List<Fill> fills = Stream.generate(this::createLargeFill).limit(1000).toList();
+        List<Cancel> cancels = fills.subList(900, 1000).stream()
+                .map(fill -> new Cancel(new FillId(tradeDate, 1, "cancel-" + idCount++), fill.id()))
+                .toList();
 
         assertThat(awaitResults(submitCommands(scenario.client, fills))).allMatch(Result::isSuccess);
+        assertThat(awaitResults(submitCommands(scenario.client, cancels))).allMatch(Result::isSuccess);
         assertThat(model.getSkippedCommandCount()).isBetween(1L, 1000L);
     }
 

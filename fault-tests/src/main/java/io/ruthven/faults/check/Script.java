@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  * An endless sequence of operations, each a pure function of the seed and its ID, so a history stores only IDs.
  * Operation {@code id} belongs to gateway {@code id % gatewayCount}, and so does the original that it amends.
  *
- * @param isSharded replaces opening positions and corporate actions, which a sharded cluster refuses, by fills
+ * @param isSharded replaces retirements by fills, because a sharded cluster closes no date
  */
 public record Script(long seed, int gatewayCount, int accountCount, int instrumentCount, boolean isSharded) {
     public static final int PRICE_SCALE = 4;
@@ -96,7 +96,7 @@ public record Script(long seed, int gatewayCount, int accountCount, int instrume
         Fill fill = drawFill(random);
         int cycle = id / gatewayCount / CYCLE_LENGTH;
         return switch (id / gatewayCount % CYCLE_LENGTH) {
-            case OPENING -> isSharded ? fill : selectOpening(cycle * gatewayCount + getGatewayIndex(id), fill);
+            case OPENING -> selectOpening(cycle * gatewayCount + getGatewayIndex(id), fill);
             case INVALID_FILL ->
                 new Operation.InvalidFill(
                         new Fill(fill.accountId(), UNDEFINED_INSTRUMENT_ID, fill.quantity(), fill.price()));
@@ -114,7 +114,7 @@ public record Script(long seed, int gatewayCount, int accountCount, int instrume
                         drawOriginal(id, random, EARLY_CORRECTION, CORRECTION), drawAmendableFill(random));
             case CORPORATE_ACTION ->
                 switch (getGatewayIndex(id)) {
-                    case 0 -> isSharded ? fill : selectCorporateAction(cycle, fill);
+                    case 0 -> selectCorporateAction(cycle, fill);
                     case 1 -> isSharded ? fill : selectRetirement(cycle, fill);
                     default -> fill;
                 };

@@ -1,29 +1,36 @@
 package io.ruthven.state.booking;
 
 import io.ruthven.protocol.command.Adjustment;
+import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CorporateAction;
 import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.OpeningBatch;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.OpeningRows;
+import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.Transfer;
 import io.ruthven.protocol.command.UpdateAccount;
 import io.ruthven.protocol.command.WatchTarget;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.state.booking.action.CorporateActionPlan;
 import io.ruthven.state.booking.context.BookingContext;
+import io.ruthven.state.booking.context.HistoryRecorder;
 import io.ruthven.state.booking.context.IdentityCheck;
 import io.ruthven.state.booking.context.RejectionException;
 import io.ruthven.state.booking.context.RemoteRows;
 import io.ruthven.state.catalog.Catalogs;
+import io.ruthven.state.history.HistoryRecord;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Tells the leader of a sharded cluster what a command would read in the applied state. A wrong prediction costs a
@@ -86,8 +93,12 @@ public final class ReadPredictor {
         }
     }
 
-    /** The rows of a cancel or a reversal are those of its original, which is in the history. */
     private void predictChanges(Booking booking) {
+        if (booking instanceof Amendment amendment) {
+            predictNegation(amendment.originalId());
+        } else if (booking instanceof Reversal reversal) {
+            predictNegation(reversal.originalId());
+        }
         if (booking instanceof Fill fill) {
             predictChange(booking, context.evaluateExecution(fill.execution()));
         } else if (booking instanceof Correction correction) {
@@ -107,6 +118,16 @@ public final class ReadPredictor {
                         context.evaluateExecution(new Execution(
                                 accountId, transfer.instrumentId(), transfer.quantity(), transfer.price(), 0)));
             }
+        }
+    }
+
+    /** Predicts nothing if the record of the original is not in memory. */
+    private void predictNegation(FillId originalId) {
+        CompletableFuture<Optional<HistoryRecord>> lookup = context.recorder().findBookingAsync(originalId);
+        if (lookup.isDone() && !lookup.isCompletedExceptionally()) {
+            lookup.join()
+                    .map(HistoryRecorder::decodeBooking)
+                    .ifPresent(original -> original.changes().forEach(change -> predictChange((Booking) original.command(), change)));
         }
     }
 
