@@ -93,8 +93,10 @@ public final class WatchBenchmark {
     }
 
     private void submitAll(int count, IntFunction<Command> factory) {
-        List<CompletableFuture<Result>> calls =
-                IntStream.rangeClosed(1, count).mapToObj(factory).map(client::submit).toList();
+        List<CompletableFuture<Result>> calls = IntStream.rangeClosed(1, count)
+                .mapToObj(factory)
+                .map(client::submit)
+                .toList();
         calls.forEach(WatchBenchmark::requireApplied);
     }
 
@@ -110,7 +112,8 @@ public final class WatchBenchmark {
     }
 
     private static Split createSplit(int instrumentId, int dayOffset) {
-        return new Split(FillId.ofBackOffice(DATE.plusDays(dayOffset), "split-" + instrumentId), instrumentId, 2, 1, "split");
+        return new Split(
+                FillId.ofBackOffice(DATE.plusDays(dayOffset), "split-" + instrumentId), instrumentId, 2, 1, "split");
     }
 
     private static FillId createFillId(String text) {

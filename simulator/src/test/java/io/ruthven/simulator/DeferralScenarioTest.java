@@ -17,6 +17,7 @@ import io.ruthven.protocol.command.UpdateAccount;
 import io.ruthven.simulator.cluster.FeedInterceptor.Alteration;
 import io.ruthven.simulator.cluster.SimulatedClient;
 import io.ruthven.simulator.cluster.SimulatedCluster;
+import io.ruthven.simulator.cluster.SimulatedReplica;
 import io.ruthven.simulator.cluster.SimulatedShardServer;
 import io.ruthven.simulator.model.ReferenceModel;
 import io.ruthven.simulator.workload.ShardOperator;
@@ -104,27 +105,52 @@ class DeferralScenarioTest {
         assertThat(awaitResults(waiting)).allMatch(result -> result.status() == Status.DUPLICATE);
     }
 
-    /** In some rounds the copies are admitted before the deferral of their originals, and in others after it. */
+    /** Only the last fill of the second gateway is in the log, behind a dependency. */
     @Test
-    void copiesOfSkippedFillsKeepTheirResultsAndTheirOrder() {
+    void copiesThatWereAdmittedBeforeTheirOriginalsWereSkippedApplyInOrder() {
         SimulatedClient other = cluster.startClient(ClientSettings.DEFAULT);
         activateCopyTable(other);
-        for (int round = 0; round < 150; round++) {
+        cluster.getShards().forEach(server -> server.getProcess().setPaused(true));
+        List<Fill> shared = createFills(20);
+        blockCommits();
+        var unused = scenario.client.submitCommand(createLargeFill());
+        cluster.runFor(Duration.ofMillis(5));
+        submitCommands(scenario.client, shared);
+        cluster.runFor(Duration.ofMillis(5));
+        List<CompletableFuture<Result>> copies = submitCommands(other, shared);
+        CompletableFuture<Result> next = other.submitCommand(scenario.createFill());
+        cluster.runFor(Duration.ofMillis(5));
+
+        cluster.getNetwork().healPartition();
+
+        assertThat(awaitResults(copies)).allMatch(result -> result.status() == Status.APPLIED);
+        assertThat(cluster.awaitResult(next).status()).isEqualTo(Status.APPLIED);
+        assertThat(model.getSkippedCommandCount()).isEqualTo(1 + shared.size() + 1);
+    }
+
+    /** In some rounds the originals are uncommitted when the copies arrive, and a ResumeClient already follows them. */
+    @Test
+    void copiesOfADeferredClientsFillsAreLogged() {
+        SimulatedClient other = cluster.startClient(ClientSettings.DEFAULT);
+        for (int round = 0; round < 20; round++) {
             SimulatedClient first = cluster.startClient(ClientSettings.DEFAULT);
             cluster.awaitResult(first.submitCommand(scenario.createFill()));
-            List<Fill> shared = createFills(5);
+            activateCopyTable(other);
+            List<Fill> shared = createFills(20);
+            long skippedCount = model.getSkippedCommandCount();
             List<CompletableFuture<Result>> calls = new ArrayList<>(List.of(first.submitCommand(createLargeFill())));
-            for (Fill fill : shared) {
-                calls.add(first.submitCommand(fill));
-                cluster.runFor(Duration.ofNanos(cluster.getRandom().nextLong(400_000)));
-                calls.add(other.submitCommand(fill));
-            }
+            cluster.runFor(Duration.ofNanos(50_000L * (round + 1)));
+            calls.addAll(submitCommands(first, shared));
+            cluster.runUntil("a deferral", () -> model.getSkippedCommandCount() > skippedCount);
+            blockCommits();
+            calls.addAll(submitCommands(other, shared));
             calls.add(other.submitCommand(scenario.createFill()));
+            cluster.runFor(Duration.ofMillis(10));
+
+            cluster.getNetwork().healPartition();
 
             assertThat(awaitResults(calls)).allMatch(Result::isSuccess);
             first.getProcess().close();
-            other = cluster.startClient(ClientSettings.DEFAULT);
-            cluster.awaitResult(other.submitCommand(scenario.createFill()));
         }
     }
 
@@ -189,9 +215,18 @@ class DeferralScenarioTest {
     }
 
     private void activateCopyTable(SimulatedClient other) {
-        for (int round = 0; round < 3; round++) {
-            awaitResults(submitCommands(other, scenario.commitFills(4)));
-        }
+        List<Fill> fills = createFills(40);
+        awaitResults(submitCommands(scenario.client, fills));
+        awaitResults(submitCommands(other, fills));
+        cluster.runFor(Duration.ofMillis(200));
+    }
+
+    private void blockCommits() {
+        List<String> followerHosts =
+                scenario.followers.stream().map(SimulatedReplica::getHost).toList();
+        cluster.getNetwork()
+                .setPartition((sender, recipient) ->
+                        sender.equals(scenario.leader.getHost()) && followerHosts.contains(recipient));
     }
 
     private List<Fill> createFills(int count) {

@@ -127,7 +127,8 @@ public final class ReadPredictor {
         if (lookup.isDone() && !lookup.isCompletedExceptionally()) {
             lookup.join()
                     .map(HistoryRecorder::decodeBooking)
-                    .ifPresent(original -> original.changes().forEach(change -> predictChange((Booking) original.command(), change)));
+                    .ifPresent(original ->
+                            original.changes().forEach(change -> predictChange((Booking) original.command(), change)));
         }
     }
 
