@@ -60,6 +60,36 @@ It is a field of Genesis from version 4 on. A command of its own would have shif
 | 14 | A learner that switched during a checkpoint download forgot its applied index, and loaded its own older checkpoint | `LearnerProgress` carries the index |
 | 1 | After an abandoned addition, the learner's list lacked the new leader, which does not dial it either | A replica without a leader dials the peers of its peers |
 
+After both fixes, 400 further seeds passed. The fault checker then showed that a voter that was removed by the first change while it was down never
+learns of it if it has the highest ID: it does not dial, and nobody dials it. Under version 4 it now dials lower IDs after 2 s without a leader.
+
+## Planted defects
+
+Each weakened rule was planted alone in a copy of `consensus`. The randomized test ran 1,000 seeds (300 for the last two rows); it prints the first failing one.
+
+| Rule | Planted | Scripted test that fails | `RandomizedRaftTest` |
+| --- | --- | --- | --- |
+| V1 | Votes are counted by the first list | Only an unrelated one | Seed 148: a leader lacks a committed entry |
+| V1 | The list is unknown at the start | `compactedListIsKnownBeforeTheCheckpointLoads` | Seed 252: no convergence |
+| V1 | The list survives truncation | `truncationUndoesChange` | |
+| V1 | An empty disk trusts its configuration | `emptyDiskTakesNoListFromItsConfiguration` | |
+| V2 | The leader removes itself | `refusesForbiddenChanges` | Seed 416: no convergence |
+| V2 | Fewer than three voters | `refusesForbiddenChanges` | |
+| V3 | Concurrent changes | `secondChangeWaitsForTheFirst` | |
+| V3 | A change before a commit in the term | `newLeaderWithCommittedListAlsoWaits` | |
+| V4 | Any incarnation counts | `laterIncarnationOfAddedVoterDoesNotCount` | Seed 310: a leader lacks a committed entry |
+| V4 | A damaged learner is added | `damagedLearnerIsNotAdded` | |
+| V4 | It counts only after the commit | `replacesDeadVoter` and two more | |
+| V5 | Votes by the own list | `learnerVotesWithoutHavingSeenItsAddition` | Seed 500: no convergence |
+| V6 | Appends to a removed voter | `removedVoterLearnsItsRemovalOnlyOnceCommitted` | Seed 10: no convergence |
+| V7 | A reused ID | `refusesForbiddenChanges` | Seed 252: no convergence |
+| V10 | A late incarnation votes | `electionByAllVotersCountsNoIncarnationThatStartedDuringIt` | |
+| V10 | A late incarnation acknowledges | `leaderOfTheFirstVotersDoesTheSame` | |
+| V1 | Half of the voters are damaged | `halfOfFourVotersUndamagedElectsNobody` | |
+
+The last two survived at first; their tests were written for that reason. Random search finds only 7 of 17, which is why the rules came from the model. The defects were not
+planted in the full simulator. The API cannot express a replacement in one entry, and V8 and V9 restrict no step.
+
 ## Sites
 
 `LeadershipPolicy` has the decisions that were in `HealthMonitor`, and the preference. Those of `Leader` (stalled disk, replay) stay in `consensus`, which must make them without statuses.

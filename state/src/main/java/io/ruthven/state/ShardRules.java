@@ -118,7 +118,11 @@ final class ShardRules {
             }
             return reports.contradictsConfirmed(report)
                     ? Result.ofConflict(report.position())
-                    : updateReports(shards, report.position(), reports.withHeaderReport(report, requiredReportCount));
+                    : updateReports(
+                            shards,
+                            report.position(),
+                            reports.withHeaderReport(
+                                    report, catalogs.getLog().resolveReportCount(requiredReportCount)));
         });
     }
 

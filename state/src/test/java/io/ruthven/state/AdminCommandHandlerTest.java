@@ -174,6 +174,17 @@ class AdminCommandHandlerTest {
         assertThat(state.machine.getCuts().findCut(cut).checksum()).isEqualTo("aa");
     }
 
+    /** The fixture is configured to need two reports. */
+    @Test
+    void loggedNumberOfReportsOverridesTheConfiguredOne() {
+        state.requireApplied(new Genesis(new UUID(7, 7), 0, StateMachine.VERSION).withVoterCount(1));
+        state.restartMachine(1);
+        long cut = state.requireApplied(new CreateCut("cut", ""));
+        state.requireApplied(createReport(cut, 1, "aa"));
+
+        assertThat(state.confirmedReports).containsExactly(createReport(cut, 1, "aa"));
+    }
+
     @Test
     void restoredClusterKeepsIdentitiesAndOldCuts() {
         UUID oldId = state.machine.getClusterId();

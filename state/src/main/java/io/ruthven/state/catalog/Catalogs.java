@@ -242,7 +242,7 @@ public final class Catalogs {
     }
 
     /** Counts a report on an unconfirmed subject, once per replica, and confirms the checksum if enough are equal. */
-    public void addReport(ChecksumReport report, int requiredReportCount) {
+    public void addReport(ChecksumReport report, int configuredReportCount) {
         Predicate<ChecksumReport> hasSameSubject =
                 other -> other.subject() == report.subject() && other.position() == report.position();
         reports.removeIf(hasSameSubject.and(other -> other.replicaId() == report.replicaId()));
@@ -254,7 +254,7 @@ public final class Catalogs {
                 .filter(hasSameSubject)
                 .filter(other -> other.checksum().equals(report.checksum()) && other.rowCount() == report.rowCount())
                 .count();
-        if (equalCount < requiredReportCount) {
+        if (equalCount < log.resolveReportCount(configuredReportCount)) {
             return;
         }
         reports.removeIf(hasSameSubject);

@@ -122,7 +122,16 @@ public final class LogState {
         }
         genesis = genesis == null
                 ? next
-                : new Genesis(next.clusterId(), genesis.hashSeed(), Math.max(getVersion(), next.stateMachineVersion()));
+                : new Genesis(
+                        next.clusterId(),
+                        genesis.hashSeed(),
+                        Math.max(getVersion(), next.stateMachineVersion()),
+                        next.requiredReportCount());
+    }
+
+    /** Returns the logged number of equal reports that confirm a checksum, or else {@code configuredCount}. */
+    public int resolveReportCount(int configuredCount) {
+        return genesis == null || genesis.requiredReportCount() == 0 ? configuredCount : genesis.requiredReportCount();
     }
 
     public LogState copy() {

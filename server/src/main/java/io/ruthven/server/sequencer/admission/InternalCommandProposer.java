@@ -133,7 +133,8 @@ public final class InternalCommandProposer {
     private void proposeGenesis(int commonVersion) {
         StateMachine state = applier.getState();
         int version = Math.max(commonVersion, state.getVersion());
-        Genesis genesis = new Genesis(Objects.requireNonNull(raft.getClusterId()), random.nextLong(), version);
+        Genesis genesis = new Genesis(Objects.requireNonNull(raft.getClusterId()), random.nextLong(), version)
+                .withVoterCount(raft.getMembership().voterIds().size());
         if (state.getClusterId() != null && version > state.getVersion()) {
             proposedTerm = raft.getTerm();
             proposedIndex = proposals.proposeUpgrade(EntryPayload.encodeInternal(genesis, new Checkpoint()));
