@@ -71,6 +71,7 @@ public final class ShardedSimulation {
         new FinalAudit(cluster, workload.getGenerator()).auditCluster();
         subscriber.awaitLogEnd();
         cluster.awaitRepairs();
+        operator.awaitSettledPlacement();
         fileAudit.awaitDurableFiles();
         operator.awaitServingShards();
         auditFailureDomains(workload.getGenerator());

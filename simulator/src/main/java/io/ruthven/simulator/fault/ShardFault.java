@@ -15,6 +15,8 @@ public enum ShardFault {
     SHARD_DAMAGED_FILE,
     SHARD_FULL_DISK,
     SHARD_CLONE,
+    SHARD_DRAIN,
+    SHARD_LOSS,
     DOMAIN_LOSS,
     KILL_OF_ALL_SHARDS,
     ALTERED_FEED

@@ -1,11 +1,13 @@
 package io.ruthven.simulator.fault;
 
 import io.ruthven.client.ClientSettings;
+import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.command.CheckpointSlices;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.DrainShard;
 import io.ruthven.shard.file.SliceFileName;
 import io.ruthven.simulator.cluster.FeedInterceptor.Alteration;
 import io.ruthven.simulator.cluster.ShardDisk;
-import io.ruthven.simulator.cluster.SimulatedClient;
 import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedShardServer;
 import io.ruthven.simulator.platform.Network;
@@ -20,12 +22,17 @@ import java.util.stream.Stream;
 public final class ShardFaultInjector {
     private static final long RESTART_INTERVAL_NS = 200_000_000;
     private static final long RETAINED_CHECKPOINT_INTERVAL_NS = 2_000_000_000;
+
+    /** Above the simulated replicas' timeout for shard servers. */
+    private static final long MIN_LOSS_NS = 1_200_000_000;
+
     private static final long MAX_CLOCK_JUMP_NS = 20_000_000_000L;
 
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final SplittableRandom random;
     private final Network network;
+    private final RuthvenClient administrator;
     private final UndoSchedule undos;
     private final List<ShardFault> enabledFaults;
     private final long meanIntervalNs;
@@ -37,6 +44,7 @@ public final class ShardFaultInjector {
         scheduler = cluster.getScheduler();
         random = cluster.getRandom();
         network = cluster.getNetwork();
+        administrator = cluster.startClient(ClientSettings.DEFAULT).getUncheckedClient();
         undos = new UndoSchedule(scheduler);
         enabledFaults = Stream.generate(() -> scheduler.drawElement(List.of(ShardFault.values())))
                 .limit(random.nextInt(1, 8))
@@ -47,7 +55,7 @@ public final class ShardFaultInjector {
     public void start() {
         running = true;
         scheduleFault();
-        scheduleRetainedCheckpoint(cluster.startClient(ClientSettings.DEFAULT));
+        scheduleRetainedCheckpoint();
         cluster.getShards().forEach(this::superviseServer);
     }
 
@@ -62,13 +70,18 @@ public final class ShardFaultInjector {
     }
 
     /** The schedule retains only the first checkpoint of a short run. */
-    private void scheduleRetainedCheckpoint(SimulatedClient client) {
+    private void scheduleRetainedCheckpoint() {
         scheduler.scheduleEvent(scheduler.drawDelayNs(RETAINED_CHECKPOINT_INTERVAL_NS), () -> {
             if (running) {
-                var unused = client.submitCommand(new CheckpointSlices(true));
-                scheduleRetainedCheckpoint(client);
+                submitCommand(new CheckpointSlices(true));
+                scheduleRetainedCheckpoint();
             }
         });
+    }
+
+    /** The model does not know the results of these commands, so they are unchecked. */
+    private void submitCommand(Command command) {
+        var unused = administrator.submit(command);
     }
 
     private void superviseServer(SimulatedShardServer server) {
@@ -129,6 +142,14 @@ public final class ShardFaultInjector {
                 }
             }
             case SHARD_CLONE -> target.startClone();
+            case SHARD_DRAIN -> {
+                submitCommand(new DrainShard(target.getId(), true));
+                undos.scheduleUndo(2 * durationNs, () -> submitCommand(new DrainShard(target.getId(), false)));
+            }
+            case SHARD_LOSS -> {
+                isolateServer(target, MIN_LOSS_NS + durationNs);
+                target.eraseDisk();
+            }
             case DOMAIN_LOSS -> {
                 for (SimulatedShardServer server : cluster.listShards(target.getFailureDomain())) {
                     isolateServer(server, durationNs);
