@@ -5,14 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.cli.testing.ClusterFixture;
 import io.ruthven.cli.testing.CommandResult;
+import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.protocol.command.RowReport;
 import io.ruthven.protocol.command.WatchRows;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,7 +34,7 @@ class ShardedRowRulesTest {
     Path directory;
 
     @Test
-    void openingsActionsAndLargeFillsReadTheShardServers() throws IOException {
+    void openingsActionsAndLargeFillsReadTheShardServers() throws IOException, InterruptedException {
         try (ClusterFixture fixture = ClusterFixture.start(
                 directory,
                 LocalClusterSettings.DEFAULT
@@ -66,6 +73,9 @@ class ShardedRowRulesTest {
             loadCsv(fixture, "expiries", BOOKING_COLUMNS + "settlement_price\n2026-03-03,e,2,test,0\n");
             loadCsv(fixture, "accounts", "account_id,name\n1,renamed\n");
 
+            assertThat(postFills(fixture, "1", "9000000000000000", "-1").split("\"applied\"", -1))
+                    .hasSize(4);
+
             List<String> rows =
                     SampleBook.exportRows(fixture, directory).lines().toList();
             assertThat(rows).filteredOn(row -> row.contains(",1,ES,USD,15,0,")).hasSize(HOLDER_COUNT);
@@ -74,6 +84,27 @@ class ShardedRowRulesTest {
                     .allMatch(row -> row.contains("USD,0,0,"));
             assertThat(rows.get(1)).startsWith("1,1,").contains(",renamed,macro,");
         }
+    }
+
+    /** The request has no client ID, and its connection has never been deferred. */
+    private static String postFills(ClusterFixture fixture, String... quantities)
+            throws IOException, InterruptedException {
+        ClusterConfig config = ClusterConfig.load(fixture.getCluster().getConfigFile());
+        String body = Stream.of(quantities)
+                .map(quantity -> """
+                        {"trade_date": "2026-03-02", "source": 1, "fill_id": "http%s", "account_id": 2, "instrument_id": 3,
+                         "quantity": "%s", "price": "1"}""".formatted(quantity, quantity))
+                .collect(Collectors.joining(",", "{\"fills\": [", "]}"));
+        HttpRequest request = HttpRequest.newBuilder(
+                        URI.create("http://" + ReplicaAddress.formatAddress(config.getHttpAddress(1)) + "/v1/fills"))
+                .header("Authorization", "Bearer " + config.getToken().secret())
+                .header("Content-Type", "application/json")
+                .version(HttpClient.Version.HTTP_1_1)
+                .POST(HttpRequest.BodyPublishers.ofString(body))
+                .build();
+        return HttpClient.newHttpClient()
+                .send(request, HttpResponse.BodyHandlers.ofString())
+                .body();
     }
 
     private static void loadCsv(ClusterFixture fixture, String kind, String text, String... options)
