@@ -9,14 +9,13 @@ import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutAccounts;
 import io.ruthven.protocol.command.UpdateAccount;
-import io.ruthven.rows.collection.IdBitmap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 
 /** The records by which the rows of {@code load accounts} are sorted by ID, and their batches. */
-record AccountRecords(IdBitmap currentIds, boolean canUpdateFields) implements SortedInput.Encoder {
+record AccountRecords(AscendingIds currentIds, boolean canUpdateFields) implements SortedInput.Encoder {
     static final Set<UpdateAccount.Field> ALL_FIELDS = Set.of(UpdateAccount.Field.values());
 
     private record AccountBatch(PutAccounts command, long[] lineNumbers) implements BatchSubmitter.Batch {

@@ -10,7 +10,6 @@ import io.ruthven.csv.KeyedRows;
 import io.ruthven.csv.booking.FieldResolver;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.UpdateAccount;
-import io.ruthven.rows.collection.IdBitmap;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -35,7 +34,7 @@ final class LoadAccountsCommand extends SortedLoadCommand {
     private static final int MAX_KEPT_ACCOUNT_COUNT = 1_000_000;
 
     private final Map<Integer, Account> currentAccounts = new HashMap<>();
-    private final IdBitmap currentIds = new IdBitmap();
+    private final AscendingIds currentIds = new AscendingIds();
     private final Set<String> currentDesks = new LinkedHashSet<>();
 
     /** If false, a row is sent as a whole definition, which can revert a concurrent update of another column. */

@@ -108,9 +108,11 @@ class BulkLoadTest {
             assertThat(appliedCount).isEqualTo(rows.size());
             assertThat(countRows(loadPositions(sharded, 1, file), "duplicate")).isEqualTo(rows.size());
             Path lowerKeys = writeRows(List.of("1,1000,7,0,,", "2,1000,7,0,,"));
-            assertThat(countRows(loadPositions(sharded, 1, lowerKeys), "applied")).isEqualTo(2);
+            assertThat(countRows(loadPositions(sharded, 1, lowerKeys), "applied"))
+                    .isEqualTo(2);
             assertThat(sharded.runJson("positions", "--account", 2).get("rows").valueStream())
-                    .map(row -> row.get("quantity").asString() + " " + row.get("cash").asString())
+                    .map(row -> row.get("quantity").asString() + " "
+                            + row.get("cash").asString())
                     .containsExactly("1 -1.25", "0 -2.25", "-1 -3.25", "-2 -4.25", "7 0");
             assertThat(sharded.runJson("cut", "create", "--output", shardedDirectory.resolve("a.cut"))
                             .findValue("row_count")
@@ -120,14 +122,21 @@ class BulkLoadTest {
     }
 
     @Test
-    void historyShowsEachRowOfABatchWhichIsReversedAndLoadedAgainAsAWhole(@TempDir Path otherDirectory) throws IOException {
-        try (ClusterFixture other = ClusterFixture.start(otherDirectory, LocalClusterSettings.DEFAULT.withReplicaCount(1))) {
-            other.loadCsv("accounts", "account_id,name\n1,one\n", "--min-batched-rows", 1).assertExitStatus(0);
-            other.loadCsv("instruments", "instrument_id,symbol,multiplier\n1,A,1\n2,B,1\n").assertExitStatus(0);
+    void historyShowsEachRowOfABatchWhichIsReversedAndLoadedAgainAsAWhole(@TempDir Path otherDirectory)
+            throws IOException {
+        try (ClusterFixture other =
+                ClusterFixture.start(otherDirectory, LocalClusterSettings.DEFAULT.withReplicaCount(1))) {
+            other.loadCsv("accounts", "account_id,name\n1,one\n", "--min-batched-rows", 1)
+                    .assertExitStatus(0);
+            other.loadCsv("instruments", "instrument_id,symbol,multiplier\n1,A,1\n2,B,1\n")
+                    .assertExitStatus(0);
             Path wrong = writeRows(List.of("1,1,10,-5,,", "1,2,20,-6,,"));
             loadPositions(other, 1, wrong).assertExitStatus(0);
             String bookingId = "openings:229:0:0/0";
-            other.loadCsv("reversals", "trade_date,booking_id,original_booking_id,reason\n" + DATE + ",R," + bookingId + ",error\n")
+            other.loadCsv(
+                            "reversals",
+                            "trade_date,booking_id,original_booking_id,reason\n" + DATE + ",R," + bookingId
+                                    + ",error\n")
                     .assertExitStatus(0);
 
             assertThat(loadPositions(other, 1, wrong).assertExitStatus(1).err()).contains("already_reversed");
@@ -137,13 +146,20 @@ class BulkLoadTest {
                     .containsExactly("10", "21");
 
             Path export = otherDirectory.resolve("history.csv");
-            other.runCommand("fills", "export", "--all-commands", "--output", export).assertExitStatus(0);
+            other.runCommand("fills", "export", "--all-commands", "--output", export)
+                    .assertExitStatus(0);
             assertThat(Files.readAllLines(export))
                     .anyMatch(line -> line.contains("put_account,") && line.contains("name=one"))
                     .filteredOn(line -> line.contains(",opening_position,") && line.contains(bookingId))
                     .hasSize(4);
             // The archive's count of bookings must equal the control totals.
-            other.runCommand("eod", "--trade-date", "2026-03-03", "--output-directory", otherDirectory.resolve("eod"), "--confirm")
+            other.runCommand(
+                            "eod",
+                            "--trade-date",
+                            "2026-03-03",
+                            "--output-directory",
+                            otherDirectory.resolve("eod"),
+                            "--confirm")
                     .assertExitStatus(0);
         }
     }

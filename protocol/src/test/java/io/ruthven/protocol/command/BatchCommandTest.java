@@ -29,17 +29,28 @@ class BatchCommandTest {
         ByteWriter writer = new ByteWriter();
         rows.encode(writer);
 
-        assertThat(HEX.formatHex(writer.toByteArray())).isEqualTo("13" + "d9040702c801f901" + "02250a00" + "0302bf05000002");
+        assertThat(HEX.formatHex(writer.toByteArray()))
+                .isEqualTo("13" + "d9040702c801f901" + "02250a00" + "0302bf05000002");
         assertThat(OpeningRows.decode(new ByteReader(writer.toByteArray()))).isEqualTo(rows);
     }
 
     /** No account, a repeated instrument, a repeated account, trailing zeros, a needless high word, and a truncated row. */
     @ParameterizedTest
-    @ValueSource(strings = {"02000000", "030100000000000000", "03010000000500000000", "0301251400", "0301010014", "0301bf05000200", "03010000"})
+    @ValueSource(
+            strings = {
+                "02000000",
+                "030100000000000000",
+                "03010000000500000000",
+                "0301251400",
+                "0301010014",
+                "0301bf05000200",
+                "03010000"
+            })
     void rowsThatAreNotCanonicalAreMalformed(String hex) {
         byte[] encoded = new ByteWriter().writeBytes(HEX.parseHex(hex)).toByteArray();
 
-        assertThatThrownBy(() -> OpeningRows.decode(new ByteReader(encoded))).isInstanceOf(MalformedDataException.class);
+        assertThatThrownBy(() -> OpeningRows.decode(new ByteReader(encoded)))
+                .isInstanceOf(MalformedDataException.class);
     }
 
     @Test
@@ -50,7 +61,8 @@ class BatchCommandTest {
         byte[] bytes = builder.takeCommand().toBytes();
 
         assertThat(HEX.formatHex(bytes)).isEqualTo("105f" + "0e000361c3a9000164" + "030201a80100");
-        assertThat(((PutAccounts) Command.decode(new ByteReader(bytes))).listAccounts()).isEqualTo(accounts);
+        assertThat(((PutAccounts) Command.decode(new ByteReader(bytes))).listAccounts())
+                .isEqualTo(accounts);
     }
 
     /** No account, ID 0, an empty name, and a prefix that the previous name lacks. */
@@ -59,7 +71,8 @@ class BatchCommandTest {
     void invalidAccountsAreMalformed(String hex) {
         byte[] bytes = HEX.parseHex(hex);
 
-        assertThatThrownBy(() -> Command.decodeUnframed(bytes, 0, bytes.length)).isInstanceOf(MalformedDataException.class);
+        assertThatThrownBy(() -> Command.decodeUnframed(bytes, 0, bytes.length))
+                .isInstanceOf(MalformedDataException.class);
     }
 
     @Test
@@ -73,8 +86,13 @@ class BatchCommandTest {
 
         long expected = 0;
         for (long term : new long[] {
-            7 * factor + (4L << 56), 5, 0x0061_0062_0063_0064L, 0x65, 0,
-            key * factor + (1L << 56) + (9L << 40) + (2L << 32) + 0xFFFF_FFFBL, key * factor + (2L << 56)
+            7 * factor + (4L << 56),
+            5,
+            0x0061_0062_0063_0064L,
+            0x65,
+            0,
+            key * factor + (1L << 56) + (9L << 40) + (2L << 32) + 0xFFFF_FFFBL,
+            key * factor + (2L << 56)
         }) {
             expected = Slices.mixBits(expected + term);
         }
