@@ -20,6 +20,7 @@ import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.MarksChunk;
 import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.PutAccount;
+import io.ruthven.protocol.command.PutAccounts;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.ReleaseCut;
@@ -84,7 +85,7 @@ public final class ReferenceModel {
     private long skippedCommandCount;
     private final Map<String, Long> entryCutsByMarks = new HashMap<>();
 
-    private final NavigableMap<Long, Account> accountDefinitions = new TreeMap<>();
+    private final NavigableMap<Long, List<Account>> accountDefinitions = new TreeMap<>();
 
     private LocalDate firstUnarchivedDate = LocalDate.EPOCH;
     private long lastVersion1Position;
@@ -141,9 +142,8 @@ public final class ReferenceModel {
     /** Returns the definitions that were in force at {@code accountsPosition}, in the order of their IDs. */
     public Map<Integer, Account> getAccountsAt(long accountsPosition) {
         Map<Integer, Account> accounts = new TreeMap<>();
-        accountDefinitions
-                .headMap(accountsPosition, true)
-                .values()
+        accountDefinitions.headMap(accountsPosition, true).values().stream()
+                .flatMap(List::stream)
                 .forEach(account -> accounts.put(account.id(), account));
         return accounts;
     }
@@ -366,10 +366,16 @@ public final class ReferenceModel {
         return result;
     }
 
+    private void defineAccounts(List<Account> accounts) {
+        accounts.forEach(account -> book.accountIds.add(account.id()));
+        accountDefinitions.put(position, accounts);
+    }
+
     private boolean applySimpleCommand(Command command) {
         if (command instanceof PutAccount put) {
-            book.accountIds.add(put.account().id());
-            accountDefinitions.put(position, put.account());
+            defineAccounts(List.of(put.account()));
+        } else if (command instanceof PutAccounts put) {
+            defineAccounts(put.listAccounts());
         } else if (command instanceof UpdateAccount update) {
             Account stated = update.account();
             Account current = getAccountsAt(position).getOrDefault(stated.id(), stated);

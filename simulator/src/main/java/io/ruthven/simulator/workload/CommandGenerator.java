@@ -18,7 +18,9 @@ import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.command.MarksVersion;
+import io.ruthven.protocol.command.OpeningBatch;
 import io.ruthven.protocol.command.OpeningPosition;
+import io.ruthven.protocol.command.OpeningRows;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Retirement;
@@ -83,6 +85,7 @@ public final class CommandGenerator {
     private LocalDate tradeDate = FIRST_TRADE_DATE;
     private int idCount;
     private int nextCounter = FIRST_COUNTER;
+    private boolean usesOpeningBatches;
 
     public CommandGenerator(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -97,6 +100,11 @@ public final class CommandGenerator {
             commands.add(new PutAccount(new Account(id, "account-" + id, "desk-" + id % 3)));
         }
         return commands;
+    }
+
+    /** Requires that state machine version 4 is active from the start. */
+    void enableOpeningBatches() {
+        usesOpeningBatches = true;
     }
 
     public LocalDate getTradeDate() {
@@ -235,19 +243,32 @@ public final class CommandGenerator {
         Execution terms = createExecution();
         return switch (random.nextInt(10)) {
             case 0, 1 ->
-                new OpeningPosition(
-                        createBackOfficeId(),
-                        OPENING_ACCOUNT_ID,
-                        terms.instrumentId(),
-                        terms.quantity(),
-                        terms.price(),
-                        REASON);
+                usesOpeningBatches && random.nextBoolean()
+                        ? createOpeningBatch(terms)
+                        : new OpeningPosition(
+                                createBackOfficeId(),
+                                OPENING_ACCOUNT_ID,
+                                terms.instrumentId(),
+                                terms.quantity(),
+                                terms.price(),
+                                REASON);
             case 2 ->
                 new DismissPending(earlyAmendmentIds.isEmpty() ? createId(1) : drawRecent(earlyAmendmentIds), REASON);
             case 3 -> Group.of(createAdjustmentOrTransfer(), createAdjustmentOrTransfer());
             case 4, 5, 6 -> createReversal();
             default -> createAdjustmentOrTransfer();
         };
+    }
+
+    private OpeningBatch createOpeningBatch(Execution terms) {
+        OpeningRows.Builder rows = new OpeningRows.Builder();
+        for (int accountId = 1; accountId < OPENING_ACCOUNT_ID; accountId++) {
+            if (random.nextInt(2 * ACCOUNT_COUNT) == 0) {
+                rows.addRow(accountId, createExecution().instrumentId(), terms.quantity(), BigDecimal.ONE);
+            }
+        }
+        rows.addRow(OPENING_ACCOUNT_ID, terms.instrumentId(), terms.quantity(), terms.price());
+        return new OpeningBatch(createBackOfficeId(), rows.takeRows(), REASON);
     }
 
     private Booking createAdjustmentOrTransfer() {

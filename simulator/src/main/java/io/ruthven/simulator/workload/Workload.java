@@ -14,6 +14,7 @@ import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.PutAccount;
+import io.ruthven.protocol.command.PutAccounts;
 import io.ruthven.protocol.command.ReleaseCut;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SetRetention;
@@ -65,6 +66,9 @@ public final class Workload {
         scheduler = cluster.getScheduler();
         random = cluster.getRandom();
         generator = new CommandGenerator(scheduler);
+        if (cluster.isSharded()) {
+            generator.enableOpeningBatches();
+        }
         SimulatedClient loader = cluster.startClient(ClientSettings.DEFAULT);
         CommandGenerator.createReferenceData().forEach(loader::submitCommand);
         cluster.runUntil("the reference data to load", loader::isIdle);
@@ -217,7 +221,10 @@ public final class Workload {
                 instrumentId,
                 BigDecimal.ONE,
                 BigDecimal.TEN));
-        client.submitCommand(new PutAccount(new Account(accountId, name, "")));
+        Account account = new Account(accountId, name, "");
+        PutAccounts.Builder batch = new PutAccounts.Builder();
+        batch.tryAddAccount(account);
+        client.submitCommand(cluster.isSharded() ? batch.takeCommand() : new PutAccount(account));
         return result;
     }
 
