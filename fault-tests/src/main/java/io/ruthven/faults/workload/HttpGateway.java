@@ -77,8 +77,9 @@ final class HttpGateway {
                         batch.stream()
                                 .map(submission -> convertFill((Fill) submission.command()))
                                 .toList()));
+        List<Integer> voterIds = config.getReplicaIds();
         sendRequest(
-                        1 + random.nextInt(config.getReplicaIds().size()),
+                        voterIds.get(random.nextInt(voterIds.size())),
                         "/v1/fills?client_id=" + clientId + "&sequence=" + sequence,
                         HttpRequest.newBuilder()
                                 .header("Content-Type", "application/json")
