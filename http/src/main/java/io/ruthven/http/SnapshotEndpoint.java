@@ -57,7 +57,7 @@ final class SnapshotEndpoint {
         call.sendJson(new Body(
                 call.getClusterId(),
                 position,
-                summary.receipt().watermark().term(),
+                summary.receipt().term(),
                 requestId,
                 EpochMicros.toInstant(summary.header().timestampMicros()),
                 summary.header().marksVersion(),

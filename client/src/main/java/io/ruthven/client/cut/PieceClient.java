@@ -1,7 +1,6 @@
 package io.ruthven.client.cut;
 
 import io.ruthven.client.RuthvenClient;
-import io.ruthven.client.Versioned;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutPiece;
 import io.ruthven.protocol.cut.CutRoot;
@@ -16,21 +15,30 @@ import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.runtime.Clock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Internal: downloads cuts of format 2, and the parts of one that a live book lacks. Thread-safe. */
 public final class PieceClient {
+    private static final long REFRESH_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
+
     private final RuthvenClient client;
     private final Clock clock;
     private final ServerStreams streams;
     private final DownloadScheduler scheduler;
     private final PartCache cache;
 
-    /** Kept until a download fails or finds it outdated, because reading it takes a round trip to the leader. */
+    /** Kept because reading it takes a round trip to the leader. Copies move, so downloads read it again meanwhile. */
     private volatile @Nullable SliceMap sliceMap;
+
+    /** The latest of those reads, and its start. Guarded by this. */
+    private @Nullable CompletableFuture<SliceMap> refresh;
+
+    private long refreshStartNs;
 
     PieceClient(RuthvenClient client, ServerStreams streams, DownloadScheduler scheduler, PartPool pool) {
         this.client = client;
@@ -92,16 +100,13 @@ public final class PieceClient {
         SliceMap known = client.getConfig().getShards().isEmpty() ? SliceMap.UNSHARDED : sliceMap;
         CompletableFuture<SliceMap> lookup = known != null
                 ? CompletableFuture.completedFuture(known)
-                : client.getSliceMap().thenApply(Versioned::value);
+                : client.getSliceMap().thenApply(answer -> keepSliceMap(answer.value()));
         return lookup.thenApply(map -> {
             if (slices != null && slices.last() >= map.getSliceCount()) {
                 throw new RequestFailedException(
                         ErrorCode.NOT_FOUND,
                         "slices " + slices + " do not exist; the cluster has slices "
                                 + SliceRange.ofAll(map.getSliceCount()));
-            }
-            if (map.shardIdsBySlice().stream().allMatch(shardIds -> shardIds.size() >= Slices.COPY_COUNT)) {
-                sliceMap = map;
             }
             return map;
         });
@@ -115,8 +120,54 @@ public final class PieceClient {
             @Nullable SliceRange slices,
             Consumer<DownloadProgress> progressListener) {
         SliceRange range = slices == null ? SliceRange.ofAll(map.getSliceCount()) : slices;
-        return startDownload(position, isNew, map, CutRoot.listPieceIndexes(range), null, progressListener)
+        List<Integer> pieceIndexes = CutRoot.listPieceIndexes(range);
+        return CompletableFuture.completedFuture(map)
+                .thenCompose(cached -> startDownload(position, isNew, cached, pieceIndexes, null, progressListener))
+                .exceptionallyCompose(failure -> {
+                    if (RequestFailedException.fromCause(failure).getCode() != ErrorCode.NOT_ASSIGNED) {
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    sliceMap = null;
+                    return resolveSliceMap(slices)
+                            .thenCompose(current ->
+                                    startDownload(position, isNew, current, pieceIndexes, null, progressListener));
+                })
                 .thenApply(pieces -> pieces.assembleCut(range, cache.getPool()));
+    }
+
+    /** Reads the map again, unless that has been done recently. */
+    private synchronized CompletableFuture<SliceMap> refreshSliceMap() {
+        if (refresh == null || clock.getMonotonicNs() - refreshStartNs >= REFRESH_INTERVAL_NS) {
+            refreshStartNs = clock.getMonotonicNs();
+            refresh = client.getSliceMap().thenApply(answer -> keepSliceMap(answer.value()));
+        }
+        return refresh;
+    }
+
+    private SliceMap keepSliceMap(SliceMap map) {
+        boolean isComplete = map.shardIdsBySlice().stream().allMatch(shardIds -> shardIds.size() >= Slices.COPY_COUNT);
+        sliceMap = isComplete ? map : null;
+        return map;
+    }
+
+    /** Ends {@code download} if one of its slices has left two servers of {@code planned}, which may never answer again. */
+    private void checkPlan(PieceDownload download, SliceMap planned, List<Integer> pieceIndexes) {
+        var unused = refreshSliceMap().thenRun(() -> {
+            SliceMap current = Objects.requireNonNullElse(sliceMap, planned);
+            for (int pieceIndex : pieceIndexes) {
+                int slice = pieceIndex - CutRoot.FIRST_SLICE_PIECE;
+                if (slice >= 0
+                        && planned.getShardIds(slice).stream()
+                                        .filter(current.getShardIds(slice)::contains)
+                                        .count()
+                                < 2
+                        && !planned.equals(current)) {
+                    download.fail(
+                            ErrorCode.NOT_ASSIGNED,
+                            "slice " + slice + " has moved to the shard servers " + current.getShardIds(slice));
+                }
+            }
+        });
     }
 
     private CompletableFuture<VerifiedPieces> startDownload(
@@ -131,7 +182,7 @@ public final class PieceClient {
                 .toList();
         int replicaCount = isNew ? scheduler.countFastFollowers() : 1;
         List<List<Integer>> rankedIds = map.rankCopies();
-        // A shard server rebuilds nothing, so all copies are asked even for an old cut.
+        // All copies are asked even for an old cut, because one that is silent would cost the timeout of a rebuild.
         PieceDownload.Plan plan = new PieceDownload.Plan(
                 position,
                 map.getSliceCount(),
@@ -154,6 +205,9 @@ public final class PieceClient {
         PieceDownload download =
                 new PieceDownload(plan, streams.getServers(), cache, clock::getMonotonicNs, progressListener);
         scheduler.startDownload(download, download::start);
+        if (map.isSharded()) {
+            checkPlan(download, map, pieceIndexes);
+        }
         return download.getResult().whenComplete((cut, failure) -> {
             if (failure != null) {
                 sliceMap = null;
@@ -167,7 +221,7 @@ public final class PieceClient {
         if (shardIds.isEmpty()) {
             throw new CutFailedException(
                     position,
-                    ErrorCode.UNAVAILABLE,
+                    ErrorCode.NOT_ASSIGNED,
                     "slice " + slice + " is on the shard servers " + rankedIds.get(slice)
                             + ", of which this client's configuration lists none");
         }

@@ -11,7 +11,6 @@ import io.ruthven.protocol.slice.SliceSummary;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
-import io.ruthven.protocol.wire.Watermark;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -163,7 +162,8 @@ final class SummaryPoll implements Download {
             if (summaries.size() == request.slices().getCount()) {
                 SnapshotReceipt receipt = new SnapshotReceipt(
                         description.header().clusterId(),
-                        new Watermark(request.position(), answer.term()),
+                        request.position(),
+                        answer.term(),
                         description.referenceHash(),
                         request.sliceCount(),
                         request.slices(),

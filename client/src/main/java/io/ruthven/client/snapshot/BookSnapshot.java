@@ -48,7 +48,7 @@ public final class BookSnapshot extends CutContents {
 
     @Override
     public long getPosition() {
-        return receipt.watermark().position();
+        return receipt.position();
     }
 
     @Override

@@ -62,12 +62,12 @@ public final class BookView {
 
     /** Returns whether the incrementally kept summaries equal those of {@code receipt}, and tells the book if not. */
     boolean verifySummaries(SnapshotReceipt receipt) {
-        if (!receipt.watermark().equals(watermark)) {
+        if (receipt.term() != watermark.term()) {
             throw new RequestFailedException(
                     ErrorCode.HISTORY_CONFLICT,
                     "the live book has cut " + watermark.position() + " in term " + watermark.term()
                             + ", but the cluster has it in term "
-                            + receipt.watermark().term());
+                            + receipt.term());
         }
         return verifySlices(
                 "summary", snapshots.stream().map(SliceSnapshot::getSummary).toList(), receipt.summaries());

@@ -16,7 +16,6 @@ import io.ruthven.protocol.slice.SliceSummary;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
-import io.ruthven.protocol.wire.Watermark;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -153,11 +152,6 @@ class SummaryPollTest {
                 .isCompletedWithValue(new AgreedSummary(
                         HEADER,
                         new SnapshotReceipt(
-                                HEADER.clusterId(),
-                                new Watermark(POSITION, TERM),
-                                HASH,
-                                1,
-                                SliceRange.ofAll(1),
-                                List.of(SUMMARY))));
+                                HEADER.clusterId(), POSITION, TERM, HASH, 1, SliceRange.ofAll(1), List.of(SUMMARY))));
     }
 }

@@ -37,12 +37,12 @@ public final class SnapshotCoverage {
     /**
      * Records the snapshot of one worker.
      *
-     * @throws IllegalArgumentException with no effect, if an earlier receipt has another cluster, watermark or
+     * @throws IllegalArgumentException with no effect, if an earlier receipt has another cluster, position, term or
      *     reference hash, or one of the same slices
      */
     public synchronized void addReceipt(SnapshotReceipt receipt) {
-        String identity = receipt.watermark().position() + " (term "
-                + receipt.watermark().term() + ", cluster " + receipt.clusterId() + ", reference hash "
+        String identity = receipt.position() + " (term "
+                + receipt.term() + ", cluster " + receipt.clusterId() + ", reference hash "
                 + receipt.referenceHash() + ")";
         coverage.addSlices(identity, receipt.sliceCount(), receipt.slices());
         receiptsByFirstSlice.put(receipt.slices().first(), receipt);
@@ -58,7 +58,7 @@ public final class SnapshotCoverage {
         SnapshotReceipt first = Objects.requireNonNull(receiptsByFirstSlice.get(0));
         return computeChecksum(
                 first.clusterId(),
-                first.watermark().position(),
+                first.position(),
                 first.referenceHash(),
                 receiptsByFirstSlice.values().stream()
                         .flatMap(receipt -> receipt.summaries().stream())

@@ -7,7 +7,6 @@ import io.ruthven.protocol.slice.PieceHash;
 import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.protocol.slice.SliceSummary;
 import io.ruthven.protocol.slice.Slices;
-import io.ruthven.protocol.wire.Watermark;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -15,14 +14,15 @@ import java.util.UUID;
 /**
  * Identifies the snapshot of one worker to a reducer; see {@link SnapshotCoverage}.
  *
- * @param watermark the position of the cut, and its term
+ * @param term the term of the log entry that holds {@code position}
  * @param referenceHash the hash of the piece with the instruments, marks, exchange rates and splits
  * @param sliceCount the slice count of the cluster
  * @param summaries one for each of {@code slices}, in order
  */
 public record SnapshotReceipt(
         UUID clusterId,
-        Watermark watermark,
+        long position,
+        long term,
         PieceHash referenceHash,
         int sliceCount,
         SliceRange slices,
@@ -42,7 +42,7 @@ public record SnapshotReceipt(
 
     public byte[] toBytes() {
         ByteWriter writer = new ByteWriter().writeUuid(clusterId);
-        referenceHash.encode(writer.writeLong(watermark.position()).writeLong(watermark.term()));
+        referenceHash.encode(writer.writeLong(position).writeLong(term));
         writer.writeShort(sliceCount).writeShort(slices.first()).writeShort(slices.last());
         summaries.forEach(summary -> summary.encode(writer));
         return writer.toByteArray();
@@ -52,7 +52,8 @@ public record SnapshotReceipt(
     public static SnapshotReceipt fromBytes(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
         UUID clusterId = reader.readUuid();
-        Watermark watermark = new Watermark(reader.readLong(), reader.readLong());
+        long position = reader.readLong();
+        long term = reader.readLong();
         PieceHash referenceHash = PieceHash.decode(reader);
         int sliceCount = reader.readUnsignedShort();
         try {
@@ -62,7 +63,7 @@ public record SnapshotReceipt(
                 summaries.add(SliceSummary.decode(reader));
             }
             reader.requireEnd();
-            return new SnapshotReceipt(clusterId, watermark, referenceHash, sliceCount, slices, summaries);
+            return new SnapshotReceipt(clusterId, position, term, referenceHash, sliceCount, slices, summaries);
         } catch (IllegalArgumentException e) {
             throw new MalformedDataException("invalid snapshot receipt: " + e.getMessage());
         }

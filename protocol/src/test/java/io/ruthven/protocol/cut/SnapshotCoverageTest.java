@@ -70,7 +70,8 @@ class SnapshotCoverageTest {
             UUID clusterId, Watermark watermark, PieceHash referenceHash, int sliceCount, int first, int last) {
         return new SnapshotReceipt(
                 clusterId,
-                watermark,
+                watermark.position(),
+                watermark.term(),
                 referenceHash,
                 sliceCount,
                 new SliceRange(first, last),
