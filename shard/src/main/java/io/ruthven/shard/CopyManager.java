@@ -47,12 +47,6 @@ final class CopyManager implements FeedApplier.Host, FileKeeper.Host {
     /** The pages of the main feed wait behind these on the row threads. */
     private static final long CATCH_UP_QUEUE_BYTES = 2 << 20;
 
-    /** A catch-up feed that trails the main feed by less than this asks for a common position. */
-    private static final long JOIN_INTERVAL_NS = 100_000_000;
-
-    /** The main feed waits at most this long at that position. */
-    private static final long JOIN_TIMEOUT_NS = 200_000_000;
-
     private static final long MIN_RELOAD_DELAY_NS = 100_000_000;
     private static final long MAX_RELOAD_DELAY_NS = 3_200_000_000L;
 
@@ -81,6 +75,7 @@ final class CopyManager implements FeedApplier.Host, FileKeeper.Host {
     private long loadStartNs;
     private long mainHoldPosition = -1;
     private long catchUpHoldPosition = -1;
+    private long holdTimeoutNs;
     private boolean isJoinRequested;
 
     CopyManager(FeedApplier.Context context, SliceFiles files, DivergedCopies diverged, Listener listener) {
@@ -266,7 +261,8 @@ final class CopyManager implements FeedApplier.Host, FileKeeper.Host {
                         batch.start().position());
                 batch.copies().forEach(copy -> diverged.removeCopy(copy.slice));
                 catchUp = new FeedApplier(context, this, batch.start(), batch.copies(), CATCH_UP_QUEUE_BYTES);
-                requestJoinPeriodically(catchUp, Long.MAX_VALUE);
+                mainHoldPosition = -1;
+                requestJoinPeriodically(catchUp, new JoinSchedule());
             }
             reconcileCopies();
             link.refreshStatus();
@@ -274,31 +270,42 @@ final class CopyManager implements FeedApplier.Host, FileKeeper.Host {
     }
 
     /** Under load, the pages of two subscriptions rarely end at the same position, but every event ends a page. */
-    private void requestJoinPeriodically(FeedApplier applier, long previousMainPosition) {
+    private void requestJoinPeriodically(FeedApplier applier, JoinSchedule schedule) {
         tryJoinFeeds();
         if (main == null || !applier.equals(catchUp)) {
             return;
         }
-        long position = applier.getAppliedWatermark().position();
-        if (position >= previousMainPosition && !isJoinRequested && !isHeld(applier) && !main.isReplaying()) {
+        boolean isDue = schedule.pollJoin(
+                applier.getAppliedWatermark().position(),
+                main.getAppliedWatermark().position());
+        if ((isDue || main.getCopies().isEmpty())
+                && !isJoinRequested
+                && !isHeld(applier)
+                && !isHeld(main)
+                && !applier.isReplaying()
+                && !main.isReplaying()) {
             isJoinRequested = true;
+            holdTimeoutNs = schedule.takeTimeoutNs();
             RegisterShard registration = link.getRegistration();
             link.submitCommand(
                     new JoinCopies(registration.shardId(), registration.incarnation()),
                     result -> isJoinRequested = false);
         }
-        long mainPosition = main.getAppliedWatermark().position();
-        loop.schedule(JOIN_INTERVAL_NS, () -> requestJoinPeriodically(applier, mainPosition));
+        loop.schedule(JoinSchedule.POLL_INTERVAL_NS, () -> requestJoinPeriodically(applier, schedule));
     }
 
+    /** A main feed without copies serves nothing, so it waits without a timeout. */
     private void holdFeed(FeedApplier applier, long position) {
         if (!applier.equals(main)) {
             catchUpHoldPosition = position;
             return;
         }
+        if (catchUp == null) {
+            return;
+        }
         mainHoldPosition = position;
-        loop.schedule(JOIN_TIMEOUT_NS, () -> {
-            if (mainHoldPosition == position) {
+        loop.schedule(holdTimeoutNs, () -> {
+            if (mainHoldPosition == position && !applier.getCopies().isEmpty()) {
                 mainHoldPosition = -1;
                 applier.dispatchPages();
             }

@@ -168,7 +168,9 @@ final class FeedDispatcher {
                 offset = FeedOffset.after(scan.lastPosition());
             } else {
                 long scanEnd = cache.limitScan(offset, Math.min(lastPosition, getScanEnd(offset, scanLength)));
-                scans.addScan(new Scan(current.history(), offset, scanEnd));
+                scans.addScan(
+                        new Scan(current.history(), offset, scanEnd),
+                        current.position() - requester.getOffset().position() <= scanLength);
             }
         }
     }

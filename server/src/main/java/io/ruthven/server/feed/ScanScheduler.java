@@ -37,6 +37,7 @@ final class ScanScheduler {
     private final Runnable yieldCore;
     private final Consumer<Outcome> onOutcome;
     private final List<Scan> waiting = new ArrayList<>();
+    private final Queue<Scan> preferred = new ArrayDeque<>();
     private final List<Scan> running = new ArrayList<>();
     private final Queue<ChunkScanner> idleScanners = new ArrayDeque<>();
     private long startedCount;
@@ -63,19 +64,26 @@ final class ScanScheduler {
         return null;
     }
 
-    void addScan(Scan scan) {
+    /** {@code isNearEnd} for a subscriber that has only just fallen behind. Cuts wait for it, so it precedes all replays. */
+    void addScan(Scan scan, boolean isNearEnd) {
         waiting.add(scan);
+        if (isNearEnd) {
+            preferred.add(scan);
+        }
     }
 
     void cancelWaitingScans() {
         waiting.clear();
+        preferred.clear();
     }
 
     void startScans() {
         while (running.size() < limits.scanThreadCount() && !waiting.isEmpty()) {
-            Scan scan = startedCount++ % 2 == 0
-                    ? Collections.min(waiting, Comparator.comparing(Scan::start))
-                    : waiting.get(0);
+            Scan scan = !preferred.isEmpty()
+                    ? preferred.remove()
+                    : startedCount++ % 2 == 0
+                            ? Collections.min(waiting, Comparator.comparing(Scan::start))
+                            : waiting.get(0);
             waiting.remove(scan);
             running.add(scan);
             ChunkScanner scanner = takeScanner();
