@@ -8,3 +8,69 @@
    generators at `--scale 0.1` give each server about its full-size share.
 3. That leader was saturated. Which of its threads, by what, and what do the changes gain? The same nine machines, with a profiler.
 4. The first full run filled the voters' disks. Does it pass with the account bitmap and the fixes below, by downloads and by live books?
+
+All machines are virtual, with 8 cores and a tunnel for a network. Their processors differ, and their hosts steal up to 4 cores. TLS is on. Every figure is of one run,
+and times are ms. `benchmarks/sharding` has the programs.
+
+## The benchmark
+
+| Choice | Alternative, and why not |
+| --- | --- |
+| Each process owns the accounts of its slices, with rows in proportion to their number | Equal shares: 25 processes have 10 or 11 slices, so slices would differ by 10% |
+| Account sizes are log-normal, and the popularity of an instrument is independent of its ID | Popular instruments with low IDs would make the rows' ID deltas, and so the cut, too small. It has 9.9 bytes per row |
+| The bulk load books all openings but one, which is a fill | The other processes recognize a finished load by that fill. Summaries count no rows |
+| The burst multiplies the rate of the running schedule | A new schedule would forget the overdue fills |
+
+## Rehearsal: 50 million rows on nine machines
+
+| Commit ba2005f9 | Fills/s | Ack p50 / p99 | Cut: median; slowest | Raw streams |
+| --- | --- | --- | --- | --- |
+| Two polling loops per generator | 1,020,000 | 74 / 7,500 | 477; 597 | |
+| Four | 975,000 | 89 / 11,700 | 687; 1,118 | 311 to 454 |
+
+I suspected the generators, with 333 TLS connections each. More loops changed nothing, so it was the leader. On faster machines, at 25 million rows with live books
+(a4c728bb), p50 / p99 were 24 / 150 at two generators and 28 / 1,155 at the third. Snapshots took 67 at the median and 119 at most, and the books' cuts 134 and 208.
+
+## First run at full size: it failed
+
+Commit 7543e461, 52 machines. The load took 480 s. Then the cluster booked about 650,000 fills/s, and after 50 million fills all three voters stopped on a full disk.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| Voters held 50 million accounts | 170 s of the load, with 83% of the sequencer in `putAccount`; 13.7 GB resident; checkpoints of 1.3 GB | The account bitmap: 5 GB resident, checkpoints of 120 MB |
+| Each of the 25 processes requested a checkpoint | Eight checkpoints took 10 GB | The first process requests it |
+| The collector never paused | Both of its threads ran at 83 to 98% on each voter. An explicit cycle restarts Shenandoah's "learning", which starts a cycle whenever 30% of the heap are in use | `ShenandoahLearningSteps=0`, and a garbage limit of a third of the retained bytes instead of 512 MB |
+| Openings were resolved on the sequencer | 53% of it | They are prepared on other threads |
+| The leader examined all 10,000 sources for resends ten times a second | 6% of its sequencer in the rehearsal, in pauses of several ms | Only the sources with a new duplicate |
+| A hash lookup for each fill's source | 13% of a follower's sequencer in the rehearsal | An array by source: 3% of the leader's afterwards |
+| The disk reserve of 1 GiB was less than one checkpoint | The voters crashed instead of answering `disk_full` | The reserve grows by twice the last checkpoint |
+
+These changes were measured together, so only the shares above are their separate gains.
+
+## Second run: verified, but not at the offered rate
+
+Commit e978013e. All 25 processes verified their rows in every cut, 500 million in all, and 136 million acknowledgements. The load took 191 s, from memory.
+A shard server was resident with 8.9 GB and had 1.6 GB of files; a voter 5 to 6 GB, and 20 GB of files at the end.
+
+**It sustained 725,000 of 1 million fills/s, so its cut times do not count.** The 990 ordinary gateways got their rate, with p50 280 to 490 and p99 2,400 to 13,400.
+The ten busy ones got a third of theirs, and fell 84 s behind.
+
+| Phase; median of the 18 cuts that all processes measured | Half | 90% | Last | Last, in the slowest cut |
+| --- | --- | --- | --- | --- |
+| Marker received | 85 | 93 | 101 | 101 |
+| Earlier changes applied | 89 | 97 | 113 | 117 |
+| Rendered | 231 | 332 | 409 | 340 |
+| Reports logged | 657 | 822 | 913 | 723 |
+| Workers have verified | 861 | 1,235 | 1,551 | 4,426 |
+| **Limit:** raw TCP streams of 225 MB to each workers' machine; eight rounds | 570 to 1,000 | | 1,370 to 2,050 | |
+
+| Median machine, until 90% had finished | User cores | Kernel | Idle | Stolen (highest) | MB/s |
+| --- | --- | --- | --- | --- | --- |
+| Voter | 2.1 | 1.4 | 2.9 | 0.9 (1.4) | 84 to disk |
+| Shard server | 0.9 | 0.8 | 5.5 | 0.8 (2.3) | 152 sent |
+| Workers | 1.3 | 1.3 | 4.7 | 0.6 (3.8) | 143 received |
+
+- **Machines mostly waited**: for the network, and for the overloaded leader, in whose queue the reports spent 430 ms.
+- **The last worker is as late as the last raw stream.** A few receivers have slow links or stolen cores, and their slices cannot move. On these machines no download reaches 1 s for the slowest of 20.
+  A live book avoids the transfer.
+- The cause of the slowest cut, 4.4 s with over a tenth of the workers late, is unknown.

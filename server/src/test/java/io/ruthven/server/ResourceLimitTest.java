@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.cut.CutClient;
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CreateCut;
@@ -114,6 +115,24 @@ class ResourceLimitTest {
     }
 
     @Test
+    void diskReserveGrowsWithTheCheckpoint() {
+        String name = "n".repeat(50);
+        IntStream.range(2, 2000)
+                .mapToObj(id -> cluster.getClient().submit(new PutAccount(new Account(id, name + id, ""))))
+                .toList()
+                .forEach(result -> assertThat(result.join().isSuccess()).isTrue());
+        long position = cluster.applyCommand(new Checkpoint());
+        waitUntil(
+                "every replica has the checkpoint",
+                () -> cluster.getClient().getStatus().join().replicas().stream()
+                        .allMatch(replica -> replica.checkpointPosition() >= position));
+
+        cluster.getFollowerIds().forEach(id -> setFreeBytes(id, LOW_FREE_BYTES + (180 << 10)));
+
+        waitUntil("fills are refused", () -> submitFill() == ErrorCode.DISK_FULL);
+    }
+
+    @Test
     void oneSubmissionCannotExceedTheLimitOfCutsInProgress() {
         int maxCutCount = CutSettings.createSmall().maxCutsInProgress();
         RawSession reader = cluster.openLeaderSession(READER);
@@ -176,10 +195,12 @@ class ResourceLimitTest {
             cluster.getReplica(replicaId).setMemoryLow(isReached);
             return;
         }
+        setFreeBytes(replicaId, isReached ? LOW_FREE_BYTES : DISK_BYTES);
+    }
+
+    private void setFreeBytes(int replicaId, long freeBytes) {
         MemoryDirectory disk = cluster.getDisk(replicaId);
         disk.setCapacityBytes(DISK_BYTES);
-        if (isReached) {
-            disk.setCapacityBytes(DISK_BYTES - disk.getFreeBytes() + LOW_FREE_BYTES);
-        }
+        disk.setCapacityBytes(DISK_BYTES - disk.getFreeBytes() + freeBytes);
     }
 }

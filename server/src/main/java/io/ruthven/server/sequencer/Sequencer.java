@@ -395,7 +395,9 @@ public final class Sequencer {
     }
 
     private ResourcePressure measurePressure() {
-        if (store.getFreeBytes() < environment.settings().sequencer().diskReserveBytes()) {
+        // Two checkpoints may be in progress, and are written even while fills are refused.
+        if (store.getFreeBytes() - 2 * store.getCheckpointBytes()
+                < environment.settings().sequencer().diskReserveBytes()) {
             return ResourcePressure.DISK;
         }
         return isMemoryLow ? ResourcePressure.MEMORY : ResourcePressure.NONE;
