@@ -112,3 +112,17 @@ from an acknowledgement to a subscriber. A run with all subscribers on a learner
 
 The pause costs the silence timeout. With two followers, one of them feeds two of a slice's three copies for half of the slices, so a
 cut waits that long too. A shorter timeout needs more frequent heartbeats, or a subscriber that compares its position with the leader's.
+
+## Bulk loads, live books and many events
+
+**Distances.** Scan length, tail and sharing distance were counted in positions, which assumed 25 bytes for each. A position of a bulk load
+has 250 times that, so a scan reached its 16 MiB after a hundredth of its range, and reading ahead fetched chunks gigabytes away, which were
+dropped unused. Offsets in bytes would need an index that the history lacks. Each subscriber instead estimates the density of what it has just read,
+and halves the distances. Powers of two keep the scans of different subscribers aligned.
+
+**Live books** say so in their request. Guessing from their few slices would also slow the shard servers of a large cluster. They get a page
+every 20 ms, and no event but cuts, since watches and reads would otherwise end a page for each of 100 books.
+
+**Events.** Each event ends a chunk and a page. A late subscriber walked all cached chunks ahead of it after every page, on the thread that also
+serves the current ones: 8,000 read markers replayed in 1.4 s, and 48,000 not in 15 s. It now walks them once per scan length, or at a missing chunk.
+A full cache also dropped its oldest chunks, which for a late subscriber are the next ones. It now drops those furthest ahead of any subscriber.

@@ -1,8 +1,7 @@
 package io.ruthven.server.feed;
 
 import io.ruthven.server.settings.FeedLimits;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -11,12 +10,12 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The chunks that some subscriber will soon need, by their start. They may overlap. */
-final class ChunkCache {
+class ChunkCache {
     /** The {@code length} positions that a subscriber is about to read. */
     record Window(FeedOffset start, long length) {}
 
     private final FeedLimits limits;
-    private final Map<FeedOffset, FeedChunk> chunksOldestFirst = new LinkedHashMap<>();
+    private final Map<FeedOffset, FeedChunk> chunksByStart = new HashMap<>();
     private final NavigableSet<FeedOffset> starts = new TreeSet<>();
     private long byteCount;
 
@@ -26,7 +25,7 @@ final class ChunkCache {
 
     @Nullable
     FeedChunk findChunk(FeedOffset start) {
-        return chunksOldestFirst.get(start);
+        return chunksByStart.get(start);
     }
 
     /** Returns the end of the consecutive chunks from {@code start}, which is {@code start} if there is none. */
@@ -47,13 +46,13 @@ final class ChunkCache {
     void addChunks(List<FeedChunk> chunks) {
         for (FeedChunk chunk : chunks) {
             if (starts.add(chunk.start())) {
-                chunksOldestFirst.put(chunk.start(), chunk);
+                chunksByStart.put(chunk.start(), chunk);
                 byteCount += chunk.getMemoryBytes();
             }
         }
     }
 
-    /** Drops the chunks that lie in none of {@code windows}, which ascend by their starts, then the oldest above the limit. */
+    /** Drops the chunks that lie in none of {@code windows}, which ascend by their starts, and above the limit those that are needed last. */
     void evictChunks(List<Window> windows) {
         FeedOffset gapStart = FeedOffset.after(0);
         for (Window window : windows) {
@@ -63,17 +62,29 @@ final class ChunkCache {
             gapStart = FeedOffset.after(Math.max(gapStart.position() - 1, window.start.position() + window.length));
         }
         removeChunks(starts.tailSet(gapStart, true));
-        for (Iterator<FeedChunk> oldest = chunksOldestFirst.values().iterator(); byteCount > limits.getCacheBytes(); ) {
-            FeedChunk chunk = oldest.next();
-            oldest.remove();
-            starts.remove(chunk.start());
-            byteCount -= chunk.getMemoryBytes();
+        while (byteCount > limits.getCacheBytes()) {
+            FeedOffset furthest = findFurthestChunk(windows);
+            removeChunks(starts.subSet(furthest, true, furthest, true));
         }
+    }
+
+    /** Returns the start of the chunk that is furthest ahead of the nearest subscriber. Each chunk must lie in a window. */
+    private FeedOffset findFurthestChunk(List<Window> windows) {
+        FeedOffset furthest = starts.last();
+        long maxDistance = -1;
+        for (int index = 0; index < windows.size(); index++) {
+            FeedOffset last = index + 1 < windows.size() ? starts.lower(windows.get(index + 1).start) : starts.last();
+            if (last != null && last.position() - windows.get(index).start.position() > maxDistance) {
+                maxDistance = last.position() - windows.get(index).start.position();
+                furthest = last;
+            }
+        }
+        return furthest;
     }
 
     private void removeChunks(NavigableSet<FeedOffset> range) {
         for (FeedOffset start = range.pollFirst(); start != null; start = range.pollFirst()) {
-            byteCount -= Objects.requireNonNull(chunksOldestFirst.remove(start)).getMemoryBytes();
+            byteCount -= Objects.requireNonNull(chunksByStart.remove(start)).getMemoryBytes();
         }
     }
 }

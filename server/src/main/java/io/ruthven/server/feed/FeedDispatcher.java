@@ -33,11 +33,17 @@ final class FeedDispatcher {
     private @Nullable FeedSource source;
 
     /** {@code thread} runs its tasks in order, and may wait for the disk. */
-    FeedDispatcher(FeedLimits limits, Clock clock, Executor thread, Executor scanThreads, Runnable yieldCore) {
+    FeedDispatcher(
+            FeedLimits limits,
+            ChunkCache cache,
+            Clock clock,
+            Executor thread,
+            Executor scanThreads,
+            Runnable yieldCore) {
         this.limits = limits;
         this.clock = clock;
         this.thread = thread;
-        cache = new ChunkCache(limits);
+        this.cache = cache;
         scans = new ScanScheduler(limits, thread, scanThreads, yieldCore, outcome -> {
             acceptOutcome(outcome);
             serveSubscribers();
@@ -110,13 +116,8 @@ final class FeedDispatcher {
         if (!subscriber.isPageDue(current, nowNs)) {
             return;
         }
-        // A live book's page spans the chunks of several extractions, the last of which may be missing.
-        FeedOffset offset = subscriber.isLiveBook() ? cache.skipChunks(subscriber.getOffset()) : subscriber.getOffset();
-        if (offset.position() <= current.position()
-                && !isLate(subscriber, current)
-                && cache.findChunk(offset) == null) {
-            acceptOutcome(
-                    scans.runScanNow(new Scan(current.history(), offset, cache.limitScan(offset, current.position()))));
+        if (!isLate(subscriber, current)) {
+            extractTail(subscriber, current);
         }
         if (subscriber.isWritable()) {
             subscriber.sendPage(
@@ -131,14 +132,22 @@ final class FeedDispatcher {
         }
     }
 
-    /** By far the most frequent call, so it visits no other subscriber unless this one needs scans. */
+    private void extractTail(Subscriber subscriber, FeedSource current) {
+        // A live book's page spans the chunks of several extractions, the last of which may be missing.
+        FeedOffset offset = subscriber.isLiveBook() ? cache.skipChunks(subscriber.getOffset()) : subscriber.getOffset();
+        if (offset.position() <= current.position() && cache.findChunk(offset) == null) {
+            acceptOutcome(
+                    scans.runScanNow(new Scan(current.history(), offset, cache.limitScan(offset, current.position()))));
+        }
+    }
+
+    /** Follows every page, and each event ends one, so it visits no other subscriber. */
     private void resumeSubscriber(Subscriber subscriber) {
         if (source != null && subscribers.contains(subscriber)) {
             subscriber.markAsWritable();
-            if (isLate(subscriber, source)) {
-                serveSubscribers();
-            } else if (subscriber.getOffset().position() <= source.position()) {
+            if (subscriber.getOffset().position() <= source.position()) {
                 serveSubscriber(subscriber, source);
+                scans.startScans();
             }
         }
     }
@@ -148,9 +157,17 @@ final class FeedDispatcher {
                 >= subscriber.getDensity().getTailPositionCount();
     }
 
-    /** Reads ahead on the threads that other groups of late subscribers leave idle. */
+    /**
+     * Reads ahead on the threads that other groups of late subscribers leave idle. That walks the cached chunks, of which
+     * each event ends one, so it happens only at a missing chunk and once per scan length.
+     */
     private void requestScans(Subscriber requester, FeedSource current) {
         long scanLength = requester.getDensity().getScanPositionCount();
+        FeedOffset next = requester.getOffset();
+        boolean isMissing = cache.findChunk(next) == null && scans.findScan(next) == null;
+        if (!requester.enterScan(getScanEnd(next, scanLength)) && !isMissing) {
+            return;
+        }
         long groupCount = subscribers.stream()
                 .filter(subscriber -> isLate(subscriber, current))
                 .mapToLong(subscriber -> subscriber.getOffset().position()

@@ -199,6 +199,7 @@ public final class FeedService {
         if (dispatcher == null) {
             dispatcher = new FeedDispatcher(
                     limits,
+                    new ChunkCache(limits),
                     platform.getClock(),
                     platform.startWorkerPool("feed", 1),
                     platform.startLowPriorityPool("feed-scan", limits.scanThreadCount()),

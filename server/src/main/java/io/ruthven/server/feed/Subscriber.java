@@ -37,6 +37,7 @@ final class Subscriber {
     private boolean isWritable = true;
     private boolean isHeartbeatDue = true;
     private long lastPageNs;
+    private long scanEnd;
 
     /** Whether the last page ended before the position that was applied then. */
     private boolean isBehind = true;
@@ -76,6 +77,13 @@ final class Subscriber {
                         || isHeartbeatDue
                         || source.cutPosition() >= offset.position()
                         || nowNs - lastPageNs >= LIVE_BOOK_INTERVAL_NS);
+    }
+
+    /** Returns whether the previous call had another {@code end}. */
+    boolean enterScan(long end) {
+        boolean isNew = scanEnd != end;
+        scanEnd = end;
+        return isNew;
     }
 
     boolean isWritable() {

@@ -44,6 +44,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -67,7 +68,12 @@ class FeedDispatcherTest {
     private final List<Long> cutPositions = new ArrayList<>();
     private long nowNs;
     private final FeedDispatcher dispatcher = new FeedDispatcher(
-            LIMITS, createProxy(Clock.class, arguments -> nowNs), ownerTasks::add, scanTasks::add, () -> {});
+            LIMITS,
+            new ChunkCache(LIMITS),
+            createProxy(Clock.class, arguments -> nowNs),
+            ownerTasks::add,
+            scanTasks::add,
+            () -> {});
     private long scannedPositionCount;
     private long scannedRecordCount;
     private long deletedPosition;
@@ -179,6 +185,35 @@ class FeedDispatcherTest {
 
         subscribers.forEach(TestSubscriber::assertIsComplete);
         assertThat(scannedRecordCount).isLessThan(fillCount * 5L / 4);
+    }
+
+    @Test
+    void lateSubscribersNeedAFewCacheLookupsAndScansPerEvent() {
+        FeedLimits limits = new FeedLimits(100_000, 1 << 12, 16, 2);
+        AtomicLong lookupCount = new AtomicLong();
+        ChunkCache cache = new ChunkCache(limits) {
+            @Override
+            FeedChunk findChunk(FeedOffset start) {
+                lookupCount.incrementAndGet();
+                return super.findChunk(start);
+            }
+        };
+        FeedDispatcher counted = new FeedDispatcher(
+                limits, cache, createProxy(Clock.class, arguments -> nowNs), ownerTasks::add, scanTasks::add, () -> {});
+        for (int index = 0; index < 4000; index++) {
+            applyFills(1);
+            applyCommand(new CreateCut("cut-" + index, ""));
+            cutPositions.add(state.getPosition());
+        }
+        TestSubscriber late = new TestSubscriber(new SubscribeToFeed(Watermark.NONE, 1, List.of(0)));
+        subscribers.add(late);
+
+        counted.addSubscriber(new Subscriber(late.request, limits, Runnable::run, late), captureSource());
+        runUntilIdle();
+
+        late.assertIsComplete();
+        assertThat(lookupCount.get()).isLessThan(10L * cutPositions.size());
+        assertThat(scannedRecordCount).isLessThan(2 * state.getPosition());
     }
 
     @Test
