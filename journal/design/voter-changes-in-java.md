@@ -90,6 +90,18 @@ Each weakened rule was planted alone in a copy of `consensus`. The randomized te
 The last two survived at first; their tests were written for that reason. Random search finds only 7 of 17, which is why the rules came from the model. The defects were not
 planted in the full simulator. The API cannot express a replacement in one entry, and V8 and V9 restrict no step.
 
+## Gaps
+
+The machine was saturated throughout (a load of 60 to 150 on 32 cores), so these bound nothing; a quiet machine has yet to be measured. The limit on the new voter's lag,
+100 ms instead of the 500 ms of a transfer's target, came after these runs.
+
+| Longest gap between acknowledgements, ms | Replace the leader | Kill during the addition | Replace a dead voter |
+| --- | --- | --- | --- |
+| `PromisesTest`, 10,000 operations/s, load about 60 | 64 | 72 | |
+| `bin/check-faults`, 10,000 operations/s, load about 115 | 294 | 408 | 1,118 |
+
+The last figure includes the restart of the removed voter. In the simulator no fill takes 50 ms while all three voters are replaced.
+
 ## Sites
 
 `LeadershipPolicy` has the decisions that were in `HealthMonitor`, and the preference. Those of `Leader` (stalled disk, replay) stay in `consensus`, which must make them without statuses.

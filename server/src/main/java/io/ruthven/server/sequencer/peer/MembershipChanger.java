@@ -21,6 +21,9 @@ import java.util.TreeSet;
 public final class MembershipChanger {
     private static final String DISTRIBUTION_HINT = "; distribute the configuration and the credential registry";
 
+    /** While a voter is dead, every commit from the addition on waits for the new one. */
+    private static final long MAX_NEW_VOTER_LAG_MS = 100;
+
     private final SequencerEnvironment environment;
     private final RaftNode raft;
     private final Peers peers;
@@ -98,6 +101,10 @@ public final class MembershipChanger {
                 .toList();
         if (!unlinkedIds.isEmpty()) {
             return "connections between replica " + replicaId + " and the voters " + unlinkedIds + DISTRIBUTION_HINT;
+        }
+        if (status.health().lagMs() > MAX_NEW_VOTER_LAG_MS) {
+            return "replica " + replicaId + " to catch up; it lags by "
+                    + status.health().lagMs() + " ms";
         }
         return changes.tryAddVoter(replicaId);
     }
