@@ -3,7 +3,6 @@ package io.ruthven.http;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.handshake.HandshakeMessage;
-import io.ruthven.protocol.wire.ClusterDirectory;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Frame;
 import io.ruthven.protocol.wire.Request;
@@ -104,7 +103,8 @@ final class LocalSession implements AutoCloseable {
 
         @Override
         public void send(byte[] frame, int offset, int length) {
-            Response response = (Response) Frame.decode(frame, offset, length).message();
+            Frame decoded = Frame.decode(frame, offset, length);
+            Response response = (Response) decoded.message();
             if (response instanceof Response.Answer answer) {
                 fragments.writeRaw(answer.fragment(), 0, answer.fragment().length);
                 if (answer.isLast()) {
@@ -112,7 +112,7 @@ final class LocalSession implements AutoCloseable {
                 } else {
                     loop.execute(this::reportDrained);
                 }
-            } else if (!(response instanceof Response.LeaderNotice || response instanceof ClusterDirectory)) {
+            } else if (decoded.requestId() != Frame.NOTICE_ID || response instanceof Response.Failure) {
                 pendingCall.complete(RequestConnection.detachResponse(response));
             }
         }
