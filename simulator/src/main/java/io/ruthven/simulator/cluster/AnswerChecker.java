@@ -19,6 +19,7 @@ import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.ReferenceFilter;
 import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.simulator.cluster.FeedInterceptor.Alteration;
 import io.ruthven.simulator.model.ReferenceModel;
 import io.ruthven.simulator.model.Row;
 import io.ruthven.simulator.platform.FrameInterceptor.SentFrame;
@@ -86,22 +87,28 @@ final class AnswerChecker {
     }
 
     void checkRead(int accountId, int instrumentId, long minPosition, Versioned<List<PositionRow>> answer) {
-        if (isAltered(ShardCounter.CHANGE_ALTERED, minPosition, answer)) {
-            return;
+        checkPosition(minPosition, answer);
+        if (selectReliableAccounts(ShardCounter.CHANGE_ALTERED).test(accountId)) {
+            checkSelectedRows(id -> id == accountId, instrumentId, answer.position(), answer.value());
+            trace.countEvent(Counter.READ_VERIFIED);
         }
-        checkSelectedRows(id -> id == accountId, instrumentId, minPosition, answer);
-        trace.countEvent(Counter.READ_VERIFIED);
     }
 
+    /** A copy compares its digests at the read's marker, so only a forged marker may cause a wrong row. */
     void checkRowScan(Query.Rows query, long minPosition, Versioned<List<PositionRow>> answer) {
-        if (isAltered(ShardCounter.CHANGE_ALTERED, minPosition, answer)) {
-            return;
-        }
+        checkPosition(minPosition, answer);
+        IntPredicate isReliable = selectReliableAccounts(Alteration.QUANTITY_AND_DIGEST);
         Set<Integer> accountIds = model.getAccountsAt(answer.position()).values().stream()
                 .filter(account -> query.desk().isEmpty() || account.desk().equals(query.desk()))
                 .map(Account::id)
                 .collect(Collectors.toSet());
-        checkSelectedRows(accountIds::contains, query.instrumentId(), minPosition, answer);
+        checkSelectedRows(
+                isReliable.and(accountIds::contains),
+                query.instrumentId(),
+                answer.position(),
+                answer.value().stream()
+                        .filter(row -> isReliable.test(row.accountId()))
+                        .toList());
         trace.countEvent(Counter.ROW_SCAN_VERIFIED);
     }
 
@@ -112,9 +119,6 @@ final class AnswerChecker {
                 new Versioned<>(
                         answer.position(),
                         answer.value().stream().map(NamedRow::row).toList()));
-        if (isAltered(ShardCounter.CHANGE_ALTERED, minPosition, answer)) {
-            return;
-        }
         Map<Integer, Account> accounts = model.getAccountsAt(answer.position());
         for (NamedRow named : answer.value()) {
             Account account = accounts.get(named.row().accountId());
@@ -126,20 +130,25 @@ final class AnswerChecker {
     }
 
     void checkLookup(ReferenceFilter filter, long minPosition, Versioned<List<Account>> answer) {
-        if (!isAltered(ShardCounter.CHANGE_ALTERED, minPosition, answer)) {
-            Set<Integer> ids = filter
-                    .selectAccounts(model.getAccountsAt(answer.position()).values())
-                    .stream()
-                    .map(Account::id)
-                    .collect(Collectors.toSet());
-            checkAccounts(answer.position(), ids::contains, answer.value());
-        }
+        checkPosition(minPosition, answer);
+        IntPredicate isReliable = selectReliableAccounts(Alteration.ACCOUNT_NAME);
+        Set<Integer> ids = filter
+                .selectAccounts(model.getAccountsAt(answer.position()).values())
+                .stream()
+                .map(Account::id)
+                .collect(Collectors.toSet());
+        checkAccounts(
+                answer.position(),
+                isReliable.and(ids::contains),
+                answer.value().stream()
+                        .filter(account -> isReliable.test(account.id()))
+                        .toList());
     }
 
-    /** A read trusts one copy, so once a feed has been altered in a way that it misses, only its position is checked. */
-    private boolean isAltered(ShardCounter alteration, long minPosition, Versioned<?> answer) {
-        checkPosition(minPosition, answer);
-        return trace.getCounts().getOrDefault(alteration.name(), 0L) > 0;
+    /** Selects all accounts until {@code undetectedEvent} has occurred, and then those that no alteration affects. */
+    private IntPredicate selectReliableAccounts(Enum<?> undetectedEvent) {
+        boolean hasOccurred = trace.getCounts().getOrDefault(undetectedEvent.name(), 0L) > 0;
+        return accountId -> !hasOccurred || !FeedInterceptor.mayAlterAccount(accountId);
     }
 
     void checkAccountList(long minPosition, Versioned<List<Account>> answer) {
@@ -275,16 +284,15 @@ final class AnswerChecker {
     }
 
     private void checkSelectedRows(
-            IntPredicate accountFilter, int instrumentId, long minPosition, Versioned<List<PositionRow>> answer) {
-        checkPosition(minPosition, answer);
-        List<Row> expected = model.getRowsAt(answer.position()).stream()
+            IntPredicate accountFilter, int instrumentId, long position, List<PositionRow> rows) {
+        List<Row> expected = model.getRowsAt(position).stream()
                 .filter(row -> accountFilter.test(row.accountId())
                         && (instrumentId == 0 || row.instrumentId() == instrumentId))
                 .toList();
-        List<Row> actual = answer.value().stream()
+        List<Row> actual = rows.stream()
                 .map(row -> new Row(row.accountId(), row.instrumentId(), row.quantity(), row.cash()))
                 .toList();
-        checkRows("read at position " + answer.position(), expected, actual);
+        checkRows("read at position " + position, expected, actual);
     }
 
     private void checkAccounts(long position, IntPredicate accountFilter, List<Account> actual) {

@@ -55,6 +55,10 @@ public final class FeedInterceptor implements FrameInterceptor {
         this.trace = trace;
     }
 
+    static boolean mayAlterAccount(int accountId) {
+        return accountId % 2 != 0;
+    }
+
     /** Null ends the alteration. */
     public void setAlteration(@Nullable Alteration alteration) {
         this.alteration = alteration;
@@ -114,11 +118,12 @@ public final class FeedInterceptor implements FrameInterceptor {
     }
 
     private boolean tryAlter(int accountId, Alteration candidate) {
-        if (alteration != candidate || accountId % 2 == 0) {
+        if (alteration != candidate || !mayAlterAccount(accountId)) {
             return false;
         }
         hasAltered = true;
         trace.countEvent(ShardCounter.CHANGE_ALTERED);
+        trace.countEvent(candidate);
         return true;
     }
 
