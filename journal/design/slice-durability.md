@@ -4,7 +4,7 @@
 
 In a sharded cluster the voters hold no rows. Once history is deleted, the slice checkpoints on the shard servers are the only copy of
 the old rows, and the voters know of those files only through reports, which can be late or outlive a disk. The rules were therefore
-modelled before any code: `model/slice-durability.pml`. None of them is implemented yet.
+modelled before any code: `model/slice-durability.pml`. [slice-checkpoints.md](slice-checkpoints.md) and [slice-repair.md](slice-repair.md) describe the implementation.
 
 ## Guarantee
 

@@ -44,7 +44,9 @@ final class PieceRebuilder {
     private static final long KEPT_PIECE_TIMEOUT_NS = 60_000_000_000L;
     private static final long REQUEST_TIMEOUT_NS = 100_000_000;
 
-    // Clients ask every copy, and only one needs to finish. A replay without requests pauses, and later ends.
+    // Clients ask every copy, and only one needs to finish. A replay starts late; without requests it pauses, and later
+    // ends.
+    private static final long START_DELAY_NS = 1_000_000_000;
     private static final long PAUSE_TIMEOUT_NS = 400_000_000;
     private static final long ABANDON_TIMEOUT_NS = 3_000_000_000L;
 
@@ -52,6 +54,14 @@ final class PieceRebuilder {
     private static final int MAX_QUEUED_PAGE_COUNT = 4;
 
     private record PieceKey(long position, int slice) {}
+
+    /** The times of the first and the latest request for one cut. */
+    private record Demand(long firstNs, long lastNs) {
+        /** Otherwise another copy is probably serving the client. */
+        boolean isPersistent() {
+            return lastNs - firstNs >= START_DELAY_NS;
+        }
+    }
 
     private final RuthvenClient client;
     private final EventLoop loop;
@@ -70,8 +80,8 @@ final class PieceRebuilder {
     private final Map<PieceKey, CompletableFuture<HeldPiece>> waitingPieces = new LinkedHashMap<>();
     private final Map<PieceKey, HeldPiece> keptPieces = new LinkedHashMap<>();
 
-    /** By cut, the time of its latest request. */
-    private final Map<Long, Long> requestTimesNs = new HashMap<>();
+    /** By cut. */
+    private final Map<Long, Demand> demands = new HashMap<>();
 
     private boolean isRunning;
 
@@ -99,8 +109,10 @@ final class PieceRebuilder {
         if (kept != null) {
             return CompletableFuture.completedFuture(kept);
         }
-        requestTimesNs.put(position, getNowNs());
-        if (!isRunning) {
+        demands.keySet().removeIf(other -> measureIdleNs(other) > ABANDON_TIMEOUT_NS);
+        Demand demand = demands.merge(
+                position, new Demand(getNowNs(), getNowNs()), (first, last) -> new Demand(first.firstNs, last.lastNs));
+        if (!isRunning && demand.isPersistent()) {
             isRunning = true;
             loop.schedule(BATCH_DELAY_NS, this::startBatch);
         }
@@ -117,12 +129,16 @@ final class PieceRebuilder {
 
     /** Adds the slices that are not yet requested, as far as they fit: a download asks for only a few at a time. */
     private void startBatch() {
-        requestTimesNs.keySet().removeIf(position -> measureIdleNs(position) > ABANDON_TIMEOUT_NS);
-        if (waitingPieces.isEmpty()) {
+        long position = waitingPieces.keySet().stream()
+                .mapToLong(PieceKey::position)
+                .filter(candidate ->
+                        demands.getOrDefault(candidate, new Demand(0, 0)).isPersistent())
+                .findFirst()
+                .orElse(-1);
+        if (position < 0) {
             isRunning = false;
             return;
         }
-        long position = waitingPieces.keySet().iterator().next().position;
         List<Integer> candidates = Stream.concat(
                         waitingPieces.keySet().stream()
                                 .filter(key -> key.position == position)
@@ -172,8 +188,8 @@ final class PieceRebuilder {
     }
 
     private long measureIdleNs(long position) {
-        Long requestNs = requestTimesNs.get(position);
-        return requestNs == null ? Long.MAX_VALUE : getNowNs() - requestNs;
+        Demand demand = demands.get(position);
+        return demand == null ? Long.MAX_VALUE : getNowNs() - demand.lastNs;
     }
 
     private long getNowNs() {

@@ -118,7 +118,10 @@ public final class SliceFileAudit {
                 hasBase |= isPresent && name.position() >= copy.heldPosition();
             }
         }
-        return hasBase || (excusesDamage && disk.hasFileAfter(copy.slice(), copy.heldPosition()));
+        // The log forgets a held checkpoint once three other copies are two checkpoints ahead.
+        boolean isListed =
+                status.checkpoints().stream().anyMatch(checkpoint -> checkpoint.getPosition() == copy.heldPosition());
+        return hasBase || (excusesDamage && disk.hasFileAfter(copy.slice(), copy.heldPosition() - (isListed ? 0 : 1)));
     }
 
     private void checkStablePosition(SliceStatus status) {
