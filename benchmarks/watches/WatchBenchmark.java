@@ -10,7 +10,6 @@ import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Split;
-import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.command.UpdateAccount;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -43,12 +42,14 @@ public final class WatchBenchmark {
         AccountLoader loader = new AccountLoader(client);
         IntStream.rangeClosed(1, ACCOUNT_COUNT).forEach(id -> loader.addAccount(new Account(id, "account-" + id, "")));
         loader.finish();
-        new Thread(this::sendProbes).start();
+        Thread probes = new Thread(this::sendProbes);
+        probes.setDaemon(true);
+        probes.start();
 
         timePhase("ordinary fills", ACCOUNT_COUNT, id -> Fill.of(createFillId("wide" + id), id, 2, ONE, ONE));
         timePhase("openings", ACCOUNT_COUNT, id -> createOpening(id, 1001 + id % 1000));
         long startNs = System.nanoTime();
-        IntStream.rangeClosed(1, 200).forEach(id -> requireApplied(client.submit(createOpening(id, 3))));
+        IntStream.rangeClosed(1, 200).forEach(id -> requireSuccess(client.submit(createOpening(id, 3))));
         printPhase("openings, one at a time", 200, startNs);
         timePhase(
                 "account updates",
@@ -69,7 +70,7 @@ public final class WatchBenchmark {
         RuthvenClient other = connectClient();
         for (long count = 0; ; count++) {
             long startNs = System.nanoTime();
-            requireApplied(other.submit(Fill.of(new FillId(DATE, 2, "probe" + count), 1, 1, ONE, ONE)));
+            requireSuccess(other.submit(Fill.of(new FillId(DATE, 2, "probe" + count), 1, 1, ONE, ONE)));
             maxProbeNs.accumulate(count == 0 ? 0 : System.nanoTime() - startNs);
         }
     }
@@ -97,12 +98,12 @@ public final class WatchBenchmark {
                 .mapToObj(factory)
                 .map(client::submit)
                 .toList();
-        calls.forEach(WatchBenchmark::requireApplied);
+        calls.forEach(WatchBenchmark::requireSuccess);
     }
 
-    private static void requireApplied(CompletableFuture<Result> call) {
-        if (call.join().status() != Status.APPLIED) {
-            throw new IllegalStateException("expected the status applied, found " + call.join());
+    private static void requireSuccess(CompletableFuture<Result> call) {
+        if (!call.join().isSuccess()) {
+            throw new IllegalStateException("expected applied or duplicate, found " + call.join());
         }
     }
 

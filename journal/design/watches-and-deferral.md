@@ -175,3 +175,43 @@ These cases need rules that the model does not check:
 | A scope too large for one `RowValues` | The watch stays pending until the last part. Above 100,000 rows it is marked as oversized, and the rule rejects |
 | A pending watch of a busy scope | Consecutive additions to a key merge, so the buffer grows with the keys only |
 | A client that has left | The leader cannot tell, so a hold ends after 60 s |
+
+## Checks of the code
+
+`ShardedDifferentialTest` passed 480 seeds of every command type and 320 of extreme amounts, of 400 draws each, with 1 to 8 or 256 slices and allowances from 1 to 2^62.
+Its only difference was no bug: an unsharded checkpoint raises closed last dates to the last closed day, which no rule distinguishes.
+
+Seven of the model's variants were planted in the Java code:
+
+| Variant | Failing seeds of 24 | Also found by |
+| --- | --- | --- |
+| `LATER_COMMANDS_APPLY` | 21 | Two scenarios |
+| `ADMITS_WHILE_DEFERRED` | 22 | One scenario |
+| `NO_BUFFER` | 23 | The differential test, one scenario |
+| `NEW_ROW_IS_NOT_RESIDENT` | 24 | The differential test, three scenarios |
+| `COPY_IS_UNKNOWN` | 1 | One scenario |
+| `SKIPPED_SEQUENCE_IS_RECORDED` | 0 | One scenario |
+| `ORIGINAL_OF_FAILED_ATTEMPT` | 0 | One scenario |
+
+Two of those seeds failed without a variant too, from an unrelated slow cut, so the first four counts may be two too high. The last three variants need a copy that
+is left out while its original is undecided. A first scenario with 150 random rounds missed all three. The two that replaced it block commits to force each order.
+
+## Costs
+
+Unsharded fills, before and after, on a quiet 32-core machine. `ApplyBenchmark` applied a fill in 68, 150, 93 and 73 ns before, and in 70, 97, 72 and 68 ns after. At 1 million fills/s
+for 8 s, the p99 was 26.0, 5.6 and 15.4 ms before, and 3.1, 8.4 and 14.0 ms after. Both differences are within the noise.
+
+`benchmarks/watches` ran once per topology on a machine with five times more runnable threads than cores, so only the ratios say something:
+
+| Phase | Unsharded | 3 shard servers |
+| --- | --- | --- |
+| Openings | 71,000/s | 15,000/s |
+| One opening at a time | 5.4 ms | 12.8 ms |
+| Account updates | 99,000/s | 33,000/s |
+| Fills above 2^52 | 45,000/s | 25,000/s |
+| Their cancels | 2,900/s | 1,160/s; 117/s before the leader predicted them from the original's record |
+| Splits of 100 rows | 292/s | 109/s |
+| A split of 100,000 rows; longest wait of other fills | 0.09 to 0.17 s; 77 to 161 ms | 0.49 to 0.64 s; 407 to 417 ms |
+
+The last row is the weak point. A sharded commit adds each delta on the sequencer, to the digests, the allowance and the watch's persistent map, while an unsharded one hands a
+batch to the row threads. The first design's limit of 10,000 rows would cut that wait tenfold, but refuse more instruments until staged plans exist.
