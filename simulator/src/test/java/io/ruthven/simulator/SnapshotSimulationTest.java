@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -95,6 +96,22 @@ class SnapshotSimulationTest {
                         cluster.awaitResult(workers.get(0).takeCut("last"))));
         cluster.runFor(Duration.ofSeconds(1));
         workers.forEach(CheckedBook::awaitLogEnd);
+    }
+
+    /** One refusal is a majority here, which ends a subscription. */
+    @Test
+    void bookSubscribesAgainAfterARepeatedPageOfTheOnlyVoter() {
+        Scenario scenario = new Scenario(1);
+        CheckedBook worker = new CheckedBook(scenario.cluster, SliceRange.ofAll(1), ClientSettings.DEFAULT);
+        worker.damage.scheduleDamage(FeedDamage.Kind.REPEATED_PAGE);
+        scenario.commitFills(3);
+        scenario.cluster.runFor(Duration.ofMillis(100));
+        scenario.commitFills(3);
+
+        worker.awaitLogEnd();
+
+        assertThat(worker.damage.getDamageCount()).isOne();
+        assertThat(worker.reloadPositions).isEmpty();
     }
 
     private static CompletableFuture<String> closeAndConfirm(BookSnapshot snapshot) {

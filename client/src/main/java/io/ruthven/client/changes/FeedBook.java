@@ -52,13 +52,19 @@ final class FeedBook extends LiveBook {
     /** Null from a divergence until the reload. */
     private @Nullable SliceTables tables;
 
-    /** Increases whenever the tables are replaced, so that the pages and views of earlier ones have no effect. */
+    /** Increases whenever the tables are replaced, so that the views of earlier ones have no effect. */
     private long generation;
 
     private @Nullable PageQueue feed;
 
+    /** Increases whenever {@link #feed} is replaced, so that the pages of earlier ones have no effect. */
+    private long feedNumber;
+
     /** The position of {@link #tables}. After a reload from an earlier cut, reads fail until it is {@link #shownPosition}. */
     private long position;
+
+    /** The term of {@link #position}, or 0 at the cut that was loaded. */
+    private long term;
 
     private long shownPosition;
     private boolean isReloadUnannounced;
@@ -169,6 +175,7 @@ final class FeedBook extends LiveBook {
 
     private void discardTables() {
         generation++;
+        feedNumber++;
         tables = null;
         views.removeViews();
         if (feed != null) {
@@ -179,14 +186,21 @@ final class FeedBook extends LiveBook {
 
     private synchronized void installTables(long cutPosition, SliceTables loaded) {
         discardTables();
-        long installed = generation;
         tables = loaded;
         position = cutPosition;
+        term = 0;
         shownPosition = Math.max(shownPosition, cutPosition);
         verifiedPosition.accumulateAndGet(cutPosition, Math::max);
-        feed = new PageQueue(executor, page -> onPage(installed, page), cause -> onFeedFailure(installed, cause));
-        feed.subscribe(client, cutPosition, sliceCount, slices);
+        subscribeToFeed(feedNumber);
         views.setPassedPosition(cutPosition);
+    }
+
+    private synchronized void subscribeToFeed(long replacedNumber) {
+        if (replacedNumber == feedNumber && !client.isClosed()) {
+            long number = ++feedNumber;
+            feed = new PageQueue(executor, page -> onPage(number, page), cause -> onFeedFailure(number, cause));
+            feed.subscribe(client, new Watermark(position, term), sliceCount, slices);
+        }
     }
 
     private synchronized void replaceTables(long cutPosition, SliceTables loaded) {
@@ -198,14 +212,14 @@ final class FeedBook extends LiveBook {
     }
 
     /** The requests that wait for a view continue outside the lock. */
-    private void onPage(long pageGeneration, FeedPage page) {
-        Runnable publisher = applyPage(pageGeneration, page);
+    private void onPage(long sourceNumber, FeedPage page) {
+        Runnable publisher = applyPage(sourceNumber, page);
         publisher.run();
     }
 
-    private synchronized Runnable applyPage(long pageGeneration, FeedPage page) {
+    private synchronized Runnable applyPage(long sourceNumber, FeedPage page) {
         SliceTables current = tables;
-        if (pageGeneration != generation || current == null) {
+        if (sourceNumber != feedNumber || current == null) {
             return () -> {};
         }
         CreateCut cut = findCutCommand(page);
@@ -213,13 +227,14 @@ final class FeedBook extends LiveBook {
         try {
             current.applyPage(page, changes);
         } catch (IllegalStateException | IllegalArgumentException | MalformedDataException e) {
-            onDivergence(pageGeneration, page.position(), cut != null, String.valueOf(e.getMessage()));
+            onDivergence(generation, page.position(), cut != null, String.valueOf(e.getMessage()));
             return () -> views.setPassedPosition(page.position());
         } catch (RuntimeException | Error e) {
             stopFollowing(createUpdateFailure(position, e));
             return () -> {};
         }
         position = page.position();
+        term = page.term();
         shownPosition = Math.max(shownPosition, position);
         BookView view = cut == null ? null : takeView(current, page);
         notifyListener(changes == null ? List.of() : changes);
@@ -279,13 +294,16 @@ final class FeedBook extends LiveBook {
         }
     }
 
-    private synchronized void onFeedFailure(long feedGeneration, Response.Failure cause) {
-        if (feedGeneration != generation) {
+    private synchronized void onFeedFailure(long sourceNumber, Response.Failure cause) {
+        if (sourceNumber != feedNumber) {
             return;
         }
         if (cause.code() == ErrorCode.NOT_FOUND) {
             feed = null;
             startReload(0);
+        } else if (cause.code() == ErrorCode.MALFORMED_REQUEST) {
+            // A page was out of order at a majority of the voters, which can be one. The rows are still right.
+            scheduleRetry(() -> subscribeToFeed(sourceNumber));
         } else {
             stopFollowing(new RequestFailedException(cause.code(), cause.message()));
         }
@@ -333,9 +351,11 @@ final class FeedBook extends LiveBook {
                 stopFollowing(createUpdateFailure(position, cause.getCause()));
             }
         }
-        client.getLoop()
-                .execute(
-                        () -> client.getLoop().schedule(RETRY_DELAY_NS, () -> executor.execute(this::reloadIfStopped)));
+        scheduleRetry(this::reloadIfStopped);
+    }
+
+    private void scheduleRetry(Runnable task) {
+        client.getLoop().execute(() -> client.getLoop().schedule(RETRY_DELAY_NS, () -> executor.execute(task)));
     }
 
     private synchronized void reloadIfStopped() {

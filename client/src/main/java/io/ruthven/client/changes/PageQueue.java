@@ -41,9 +41,9 @@ final class PageQueue implements FeedListener, AutoCloseable {
         this.failureHandler = failureHandler;
     }
 
-    synchronized void subscribe(RuthvenClient client, long afterPosition, int sliceCount, SliceRange slices) {
+    synchronized void subscribe(RuthvenClient client, Watermark after, int sliceCount, SliceRange slices) {
         Request.SubscribeToFeed request = new Request.SubscribeToFeed(
-                new Watermark(afterPosition, 0),
+                after,
                 sliceCount,
                 IntStream.rangeClosed(slices.first(), slices.last()).boxed().toList(),
                 // With all changes in one book, a backlog of 20 ms would delay its snapshots.
