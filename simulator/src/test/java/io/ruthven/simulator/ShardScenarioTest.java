@@ -36,13 +36,33 @@ class ShardScenarioTest {
     }
 
     @Test
-    void copyWithAWrongAccountIsOutvotedAndReportedAsDamaged() {
+    void copyWithAWrongAccountIsReportedAsDamaged() {
         runWithAlteredFeed(cluster.getShards().subList(0, 1), Alteration.ACCOUNT_NAME, this::renameAccount);
         operator.start();
 
         assertThat(cluster.awaitResult(scenario.client.createCut("cut"))).isPresent();
         cluster.runFor(Duration.ofSeconds(1));
         assertThat(cluster.getTrace().getCounts()).containsEntry(ShardCounter.DAMAGED_COPY_REPORTED.name(), 1L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copyWithAnErrorThatNoDigestShowsIsOutvotedAndRepaired(boolean isFirstComparedByFile) {
+        operator.awaitServingShards();
+        cluster.getShards().get(0).getFeedInterceptor().addModulusToNextQuantity();
+        scenario.commitFills(10);
+        operator.start();
+
+        if (isFirstComparedByFile) {
+            scenario.submitCommand(new CheckpointSlices(false));
+        } else {
+            assertThat(cluster.awaitResult(scenario.client.createCut("cut"))).isPresent();
+        }
+        cluster.runFor(Duration.ofSeconds(3));
+
+        assertThat(cluster.getTrace().getCounts()).containsEntry(ShardCounter.DAMAGED_COPY_REPORTED.name(), 1L);
+        cluster.getNetwork().setHostIsolated(cluster.getShards().get(1).getHost(), true);
+        assertThat(cluster.awaitResult(scenario.client.createCut("repaired"))).isPresent();
     }
 
     /** The model checks the accounts and rows of the cut, but a cut has no dates. So the copies must also be refused. */

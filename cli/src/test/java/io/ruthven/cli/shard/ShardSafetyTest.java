@@ -27,6 +27,7 @@ import io.ruthven.protocol.slice.SliceSummary;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.ReadBarrier;
+import io.ruthven.protocol.wire.ReadKey;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Watermark;
@@ -121,6 +122,10 @@ class ShardSafetyTest {
         Command otherReport = new SliceReport(1, SHARD_ID + 1, new UUID(1, 1), List.of(piece), 0);
         Watermark cut = new Watermark(SampleBook.createCut(fixture, directory.resolve("roles.cut")), 0);
         Request getPart = new Request.GetPiecePart(cut, CutRoot.FIRST_SLICE_PIECE + 1, 0);
+        Request getHeader = new Request.GetPiecePart(cut, CutRoot.HEADER_PIECE, 0);
+        Request fetchSlice = new Request.FetchFile("slices/1", 0, 4096);
+        Request readRows = new Request.Read(
+                new ReadBarrier(Watermark.NONE, false), Query.ReadPages.createRelease(new ReadKey(1, 1, true)));
         Request subscribe = new Request.SubscribeToFeed(Watermark.NONE, 4, List.of(0));
 
         try (RuthvenClient shard = connectAs("replica-" + SHARD_ID);
@@ -142,12 +147,16 @@ class ShardSafetyTest {
                                     VOTER_ID,
                                     new Request.Read(new ReadBarrier(Watermark.NONE, false), Query.Table.ACCOUNTS)),
                             findError(shard, SHARD_ID + 1, getPart),
+                            findError(shard, VOTER_ID, new Request.FetchFile("checkpoints/1", 0, 4096)),
+                            findError(gateway, SHARD_ID, fetchSlice),
+                            findError(reader, SHARD_ID, fetchSlice),
+                            findError(gateway, SHARD_ID, readRows),
+                            findError(gateway, SHARD_ID, getHeader),
                             findError(gateway, SHARD_ID, getPart),
                             findError(gateway, VOTER_ID, subscribe)))
                     .containsOnly(ErrorCode.FORBIDDEN);
             assertThat(findError(reader, SHARD_ID, getPart)).isNull();
-            assertThat(findError(reader, SHARD_ID, new Request.GetPiecePart(cut, CutRoot.HEADER_PIECE, 0)))
-                    .isNull();
+            assertThat(findError(reader, SHARD_ID, getHeader)).isNull();
             assertThat(findError(reader, SHARD_ID, new Request.GetPieceLayout(cut, CutRoot.HEADER_PIECE)))
                     .isEqualTo(ErrorCode.NOT_ASSIGNED);
             assertThat(findError(reader, SHARD_ID, subscribe)).isEqualTo(ErrorCode.FAILED_PRECONDITION);

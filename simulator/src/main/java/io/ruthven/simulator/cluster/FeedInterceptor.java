@@ -50,6 +50,7 @@ public final class FeedInterceptor implements FrameInterceptor {
     private @Nullable Alteration alteration;
     private boolean hasAltered;
     private boolean dropsChecks;
+    private boolean addsModulus;
 
     FeedInterceptor(Trace trace) {
         this.trace = trace;
@@ -67,6 +68,12 @@ public final class FeedInterceptor implements FrameInterceptor {
     /** Imitates a source whose change digests agree with its altered changes, so that only the log can refuse them. */
     public void dropChangeChecks() {
         dropsChecks = true;
+    }
+
+    /** Adds the modulus of the row digest to the next quantity. No digest shows that, so only other copies can. */
+    public void addModulusToNextQuantity() {
+        addsModulus = true;
+        hasAltered = true;
     }
 
     /** Returns whether a running process may have received an altered change. */
@@ -127,6 +134,12 @@ public final class FeedInterceptor implements FrameInterceptor {
         return true;
     }
 
+    private boolean tryAddModulus() {
+        boolean isDue = addsModulus;
+        addsModulus = false;
+        return isDue;
+    }
+
     private final class AlteringSink implements ChangeSink {
         private final ChangeSink output;
 
@@ -144,7 +157,7 @@ public final class FeedInterceptor implements FrameInterceptor {
                     key,
                     tryAlter(accountId, Alteration.TRADE_DATE) ? tradeDate + 1 : tradeDate,
                     tryAlter(accountId, Alteration.SCALES) ? scales + 1 : scales,
-                    quantity,
+                    tryAddModulus() ? quantity + RowDigest.MODULUS : quantity,
                     cashHigh,
                     cashLow);
             if (tryAlter(accountId, Alteration.ROW_OF_ZEROS)) {
