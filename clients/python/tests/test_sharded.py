@@ -33,6 +33,11 @@ def test_vector_with_attributes_decodes() -> None:
     assert (cut.format_version, cut.position, cut.slices, cut.marks_version) == (2, 99, range(2), "m")
     assert cut.accounts == [Account(1, "b", "d"), Account(7, "a", "")]
     assert [instrument.symbol for instrument in cut.instruments] == ["X", "Y"]
+    assert (cut.account_attributes, cut.instrument_attributes) == ({"region": {1: "EU"}}, {"sector": {300: "IT"}})
+    assert cut.to_table().select(["region", "sector"]).to_pydict() == {
+        "region": ["EU", "", ""],
+        "sector": ["IT", "IT", ""],
+    }
     rows = cut.to_table().select(["account_id", "instrument_id", "quantity"]).to_pylist()
     assert [tuple(row.values()) for row in rows] == [(1, 300, 1), (7, 300, 100), (7, 305, -1)]
 

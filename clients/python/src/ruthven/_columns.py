@@ -34,11 +34,12 @@ class Instruments(NamedTuple):
     multipliers: Decimals
     price_scales: Indices
     quantity_scales: Indices
+    attributes: dict[str, pa.Array]
 
     @classmethod
-    def from_entries(cls, data: bytes, entry_count: int, *, has_attributes: bool = False) -> Self:
+    def from_entries(cls, data: bytes, entry_count: int, *, attribute_names: Sequence[str] | None = None) -> Self:
         layout: list[_FieldType] = ["varint", "string", "string", "varint", "varint", "varint", "varint"]
-        reader = _ColumnReader(data, entry_count, layout, has_attributes=has_attributes)
+        reader = _ColumnReader(data, entry_count, layout, has_attributes=attribute_names is not None)
         return cls(
             ids=reader.read_integers(),
             symbols=reader.read_strings(),
@@ -46,6 +47,7 @@ class Instruments(NamedTuple):
             multipliers=reader.read_decimals(),
             price_scales=reader.read_scales(),
             quantity_scales=reader.read_scales(),
+            attributes=reader.read_attributes(attribute_names or ()),
         )
 
     def to_list(self) -> list[Instrument]:
@@ -58,15 +60,18 @@ class Accounts(NamedTuple):
     ids: Indices
     names: pa.Array
     desks: pa.Array
+    attributes: dict[str, pa.Array]
 
     @classmethod
-    def from_entries(cls, data: bytes, entry_count: int, *, has_attributes: bool = False) -> Self:
+    def from_entries(cls, data: bytes, entry_count: int, *, attribute_names: Sequence[str] | None = None) -> Self:
         """Sorts the accounts, because those of several slices are interleaved."""
-        reader = _ColumnReader(data, entry_count, ["varint", "string", "string"], has_attributes=has_attributes)
+        reader = _ColumnReader(data, entry_count, ["varint", "string", "string"], has_attributes=attribute_names is not None)
         ids, names, desks = reader.read_integers(), reader.read_strings(), reader.read_strings()
         order = np.argsort(ids, kind="stable")
         indices = wrap_values(pa.int64(), order)
-        return cls(ids[order], pc.take(names, indices), pc.take(desks, indices))
+        attributes = reader.read_attributes(attribute_names or ())
+        sorted_attributes = {name: pc.take(values, indices) for name, values in attributes.items()}
+        return cls(ids[order], pc.take(names, indices), pc.take(desks, indices), sorted_attributes)
 
     def to_list(self) -> list[Account]:
         return list(map(Account, self.ids.tolist(), self.names.to_pylist(), self.desks.to_pylist()))
@@ -85,8 +90,15 @@ class Marks(NamedTuple):
         return dict(zip(self.instrument_ids.tolist(), self.prices.to_list(), strict=True))
 
 
+def index_attributes(ids: Indices, columns: dict[str, pa.Array]) -> dict[str, dict[int, str]]:
+    return {
+        name: {key: value for key, value in zip(ids.tolist(), values.to_pylist(), strict=True) if value}
+        for name, values in columns.items()
+    }
+
+
 class _ColumnReader:
-    """One cursor per entry. In ``layout``, a decimal is two varints. Attributes follow it, and are skipped."""
+    """One cursor per entry. In ``layout``, a decimal is two varints. In format 2, attributes follow it."""
 
     def __init__(
         self, data: bytes, entry_count: int, layout: Sequence[_FieldType], *, has_attributes: bool = False
@@ -115,7 +127,26 @@ class _ColumnReader:
         return Decimals(Int128Array.from_zigzag(self._read_varints()).low.view(np.int64), scales)
 
     def read_strings(self) -> pa.Array:
-        lengths = self.read_integers()
+        return self._slice_strings(self.read_integers())
+
+    def read_attributes(self, names: Sequence[str]) -> dict[str, pa.Array]:
+        """Returns a column for each of ``names``, which are in the order of their indexes. No value is an empty one."""
+        if not names:
+            return {}
+        remaining_counts = self.read_integers()
+        columns = {}
+        for index, name in enumerate(names):
+            is_present = (remaining_counts > 0) & (self._bytes[self._offsets] == index)
+            # A value has at most 64 bytes, so its length has one.
+            lengths = np.where(is_present, self._bytes[self._offsets + 1], 0).astype(np.int64)
+            self._offsets += 2 * is_present
+            remaining_counts -= is_present
+            columns[name] = self._slice_strings(lengths)
+        if remaining_counts.any():
+            raise CorruptCutError(f"an attribute is unsorted, or has none of the {len(names)} names")
+        return columns
+
+    def _slice_strings(self, lengths: Indices) -> pa.Array:
         boundaries = np.append(0, np.column_stack([self._offsets, self._offsets + lengths])).astype(np.int32)
         self._offsets += lengths
         # The ranges between the boundaries are alternately other fields and a string.

@@ -19,6 +19,7 @@ class Section(IntEnum):
     MARKS = 4
     EXCHANGE_RATES = 5
     ROWS = 6
+    ATTRIBUTE_NAMES = 8
 
 
 class Part(NamedTuple):

@@ -7,9 +7,9 @@ from ruthven._reader import Reader
 from ruthven.errors import CorruptCutError
 from ruthven.receipts import SliceSummary
 
-_HEADER, _ATTRIBUTE_NAMES, _INSTRUMENTS, _SPLITS, _ACCOUNTS = 7, 8, 9, 10, 11
+_HEADER, _INSTRUMENTS, _SPLITS, _ACCOUNTS = 7, 9, 10, 11
 _HEADER_CODES = (_HEADER, Section.SOURCES)
-_REFERENCE_CODES = (_ATTRIBUTE_NAMES, _INSTRUMENTS, Section.MARKS, Section.EXCHANGE_RATES, _SPLITS)
+_REFERENCE_CODES = (Section.ATTRIBUTE_NAMES, _INSTRUMENTS, Section.MARKS, Section.EXCHANGE_RATES, _SPLITS)
 _SLICE_CODES = (_ACCOUNTS, Section.ROWS)
 _CAPACITIES: dict[int, int] = {
     Section.SOURCES: 2_000,
@@ -43,6 +43,7 @@ def verify_file(data: memoryview, reader: Reader) -> Contents:
     reference = _read_piece(data, reader, reference_hash, _REFERENCE_CODES, "the reference piece")
     sections = {
         Section.SOURCES: header[Section.SOURCES],
+        Section.ATTRIBUTE_NAMES: reference[Section.ATTRIBUTE_NAMES],
         Section.INSTRUMENTS: reference[_INSTRUMENTS],
         Section.MARKS: reference[Section.MARKS],
         Section.EXCHANGE_RATES: reference[Section.EXCHANGE_RATES],

@@ -103,6 +103,8 @@ class TableBuilder:
             "desk": desks,
             "multiplier": multipliers,
         }
+        for attributes, indices in ((self._accounts.attributes, accounts), (self._instruments.attributes, instruments)):
+            columns |= {name: pc.take(values, indices) for name, values in attributes.items()}
         if needs_sorting:
             order = wrap_values(pa.int64(), np.argsort(self._account_ids, kind="stable"))
             sort_tasks = {name: start_task(pc.take, column, order) for name, column in columns.items()}

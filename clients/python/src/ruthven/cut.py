@@ -11,7 +11,7 @@ from uuid import UUID
 import pyarrow as pa
 
 from ruthven import _format1, _format2
-from ruthven._columns import Accounts, Instruments, Marks
+from ruthven._columns import Accounts, Instruments, Marks, index_attributes
 from ruthven._contents import Section
 from ruthven._files import write_file
 from ruthven._reader import Reader
@@ -22,6 +22,7 @@ from ruthven.records import Account, ExchangeRate, Instrument, Source
 
 _MAGIC = b"RUTHVCUT"
 _VERIFIERS = {1: _format1.verify_file, 2: _format2.verify_file}
+_ACCOUNT_OWNER, _INSTRUMENT_OWNER = 0, 1
 _Entry = TypeVar("_Entry")
 
 
@@ -79,7 +80,10 @@ class Cut:
         write_file(Path(path), self._data)
 
     def to_table(self) -> pa.Table:
-        """Returns the rows in key order, with exact decimals. ``profit`` is null if an open position has no mark."""
+        """Returns the rows in key order, with exact decimals. ``profit`` is null if an open position has no mark.
+
+        The last columns are the attributes, which are empty for an account or an instrument without a value.
+        """
         accounts = self._decode_accounts()
         builder = TableBuilder(accounts, self.decode_instrument_columns(), self._decode_marks(), self.local_row_count)
         for part in self._sections[Section.ROWS]:
@@ -99,6 +103,18 @@ class Cut:
         return self._decode_accounts().to_list()
 
     @cached_property
+    def account_attributes(self) -> dict[str, dict[int, str]]:
+        """For each attribute name, the values by account ID."""
+        accounts = self._decode_accounts()
+        return index_attributes(accounts.ids, accounts.attributes)
+
+    @cached_property
+    def instrument_attributes(self) -> dict[str, dict[int, str]]:
+        """For each attribute name, the values by instrument ID."""
+        instruments = self.decode_instrument_columns()
+        return index_attributes(instruments.ids, instruments.attributes)
+
+    @cached_property
     def marks(self) -> dict[int, Decimal]:
         """The marks by instrument ID."""
         return self._decode_marks().to_dict()
@@ -111,10 +127,21 @@ class Cut:
         return f"Cut(position={self.position}, row_count={self.row_count}, checksum={self.checksum!r})"
 
     def _decode_accounts(self) -> Accounts:
-        return Accounts.from_entries(*self._join_parts(Section.ACCOUNTS), has_attributes=self.format_version > 1)
+        names = self._decode_attribute_names(_ACCOUNT_OWNER)
+        return Accounts.from_entries(*self._join_parts(Section.ACCOUNTS), attribute_names=names)
 
     def decode_instrument_columns(self) -> Instruments:
-        return Instruments.from_entries(*self._join_parts(Section.INSTRUMENTS), has_attributes=self.format_version > 1)
+        names = self._decode_attribute_names(_INSTRUMENT_OWNER)
+        return Instruments.from_entries(*self._join_parts(Section.INSTRUMENTS), attribute_names=names)
+
+    def _decode_attribute_names(self, owner: int) -> list[str] | None:
+        if self.format_version == 1:
+            return None
+        entries = self._decode_section(
+            Section.ATTRIBUTE_NAMES,
+            lambda reader: (reader.read_unsigned(1), reader.read_unsigned(1), reader.read_string()),
+        )
+        return [name for entry_owner, _, name in entries if entry_owner == owner]
 
     def _decode_marks(self) -> Marks:
         return Marks.from_entries(*self._join_parts(Section.MARKS))

@@ -75,6 +75,10 @@ public record ColumnMapping(List<MappingRule> rules) {
         return listRules(kind).stream().map(MappingRule::value).reduce((first, last) -> last);
     }
 
+    public List<String> listAttributeNames() {
+ return listRules(Kind.ATTRIBUTE).stream().map(MappingRule::meaning).toList();
+}
+
     List<MappingRule> listRules(Kind kind) {
         return rules.stream().filter(rule -> rule.kind() == kind).toList();
     }

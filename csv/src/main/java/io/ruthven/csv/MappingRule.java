@@ -10,6 +10,8 @@ public record MappingRule(String header, Kind kind, String value, String meaning
     public enum Kind {
         /** The column {@code meaning} is under {@code header}. Without a header, the rule is a draft's placeholder. */
         READ,
+        /** Like {@link #READ}, for the attribute {@code meaning}. Without a header, that is its name. */
+        ATTRIBUTE,
         /** The column {@code meaning} has {@code value} in every row. */
         CONSTANT,
         /** No value under {@code header} changes a row's meaning. */
@@ -45,7 +47,7 @@ public record MappingRule(String header, Kind kind, String value, String meaning
             case DATE_ORDER -> checkSyntax(value, "(?i)dmy|mdy", "dmy or mdy");
             case DECIMAL_SEPARATOR -> checkSyntax(value, "(?i)point|comma", "point or comma");
             case HEADER_LINE -> checkSyntax(value, "[1-9]\\d{0,3}", "a line number from 1 to 9999");
-            case READ, CONSTANT -> checkSyntax(meaning, ".+", "the name of a column as the meaning");
+            case READ, ATTRIBUTE, CONSTANT -> checkSyntax(meaning, ".+", "the name of a column as the meaning");
             default -> {}
         }
     }
@@ -63,7 +65,7 @@ public record MappingRule(String header, Kind kind, String value, String meaning
     /** Returns whether this rule says where the column with one of {@code names} comes from. */
     public boolean suppliesColumn(List<String> names) {
         String columnName = switch (kind) {
-            case READ -> header.isEmpty() ? "" : meaning;
+            case READ, ATTRIBUTE -> header.isEmpty() ? "" : meaning;
             case CONSTANT -> meaning;
             case SIDE, ACTION -> kind.getLabel();
             default -> "";

@@ -1,5 +1,6 @@
 package io.ruthven.export;
 
+import io.ruthven.protocol.cut.RowSelection;
 import io.ruthven.csv.CsvOutput;
 import io.ruthven.export.ExportColumn.Amount;
 import io.ruthven.export.ExportColumn.InstrumentDecimal;
@@ -46,13 +47,19 @@ public final class CsvExporter {
         }
     }
 
-    /** Writes a header and {@link ExportColumn#EXPORTED}, with text that a spreadsheet does not evaluate. */
+    /** Writes a header, {@link ExportColumn#EXPORTED} and the attributes, with text that a spreadsheet does not evaluate. */
     public static void exportCut(Cut cut, OutputStream output) throws IOException {
-        Valuation valuation = new Valuation(cut);
+        exportRows(cut, RowSelection.ALL, output);
+    }
+
+    /** Does the same for the rows of {@code selection}. */
+    public static void exportRows(Cut cut, RowSelection selection, OutputStream output) throws IOException {
+        Valuation valuation = new Valuation(cut, selection);
+        List<ExportColumn> columns = ExportColumn.appendAttributes(ExportColumn.EXPORTED, cut);
         String header =
-                ExportColumn.EXPORTED.stream().map(ExportColumn::name).collect(Collectors.joining(",", "", "\n"));
+                columns.stream().map(ExportColumn::name).collect(Collectors.joining(",", "", "\n"));
         output.write(header.getBytes(StandardCharsets.UTF_8));
-        new CsvExporter(ExportColumn.EXPORTED, valuation, CsvExporter::formatSpreadsheetText)
+        new CsvExporter(columns, valuation, CsvExporter::formatSpreadsheetText)
                 .writeRows(cut, valuation, OrderedPipeline.getDefaultEncoderCount(), output);
     }
 
@@ -61,7 +68,7 @@ public final class CsvExporter {
      * Text is unchanged and always quoted, so that only a null is an empty field.
      */
     public static CsvExporter forSlices(Cut part) {
-        return new CsvExporter(ExportColumn.PUBLISHED, new Valuation(part), CsvExporter::quoteText);
+        return new CsvExporter(ExportColumn.appendAttributes(ExportColumn.PUBLISHED, part), new Valuation(part), CsvExporter::quoteText);
     }
 
     /** Writes the rows of {@code slice}, without a header. */

@@ -1,5 +1,8 @@
 package io.ruthven.export;
 
+import io.ruthven.protocol.command.AttributeOwner;
+import io.ruthven.protocol.cut.AttributeName;
+import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import java.util.List;
@@ -26,6 +29,11 @@ public sealed interface ExportColumn {
     List<ExportColumn> PUBLISHED = Stream.concat(
                     EXPORTED.stream(), Stream.of(new RowDecimal("market_value", Amount.MARKET_VALUE)))
             .toList();
+
+    /** Returns {@code columns}, followed by one for each attribute of {@code cut}. */
+    static List<ExportColumn> appendAttributes(List<ExportColumn> columns, Cut cut) {
+        return Stream.concat(columns.stream(), cut.decodeAttributeNames().stream().map(Text::ofAttribute)).toList();
+    }
 
     String name();
 
@@ -64,6 +72,11 @@ public sealed interface ExportColumn {
                     name,
                     Owner.ACCOUNT,
                     (valuation, index) -> field.apply(valuation.getAccounts().get(index)));
+        }
+
+        static Text ofAttribute(AttributeName attribute) {
+            Owner owner = attribute.kind() == AttributeOwner.ACCOUNT ? Owner.ACCOUNT : Owner.INSTRUMENT;
+            return new Text(attribute.name(), owner, (valuation, index) -> valuation.getAttributes(owner, index).getValue(attribute.index()));
         }
 
         static Text ofInstrument(String name, Function<Instrument, String> field) {

@@ -1,5 +1,6 @@
 package io.ruthven.export;
 
+import io.ruthven.protocol.cut.RowSelection;
 import io.ruthven.export.DictionaryEncoder.Values;
 import io.ruthven.export.ExportColumn.Amount;
 import io.ruthven.export.ExportColumn.InstrumentDecimal;
@@ -43,11 +44,17 @@ public final class ParquetExporter {
         instrumentValues = encodeValues(instruments, Owner.INSTRUMENT);
     }
 
-    /** Writes {@link ExportColumn#EXPORTED} uncompressed, with types that hold every value. */
+    /** Writes {@link ExportColumn#EXPORTED} and the attributes uncompressed, with types that hold every value. */
     public static void exportCut(Cut cut, OutputStream output) throws IOException {
-        Valuation valuation = new Valuation(cut);
-        ParquetTypes types = ParquetTypes.scanRows(cut, valuation, ExportColumn.EXPORTED);
-        new ParquetExporter(ExportColumn.EXPORTED, valuation, types, null)
+        exportRows(cut, RowSelection.ALL, output);
+    }
+
+    /** Does the same for the rows of {@code selection}. */
+    public static void exportRows(Cut cut, RowSelection selection, OutputStream output) throws IOException {
+        Valuation valuation = new Valuation(cut, selection);
+        List<ExportColumn> columns = ExportColumn.appendAttributes(ExportColumn.EXPORTED, cut);
+        ParquetTypes types = ParquetTypes.scanRows(cut, valuation, columns);
+        new ParquetExporter(columns, valuation, types, null)
                 .writeFile(cut, valuation, Map.of(), OrderedPipeline.getDefaultEncoderCount(), output);
     }
 
@@ -58,7 +65,7 @@ public final class ParquetExporter {
     public static ParquetExporter forSlices(Cut part, PageCodec codec, boolean usesTextDecimals) {
         Valuation valuation = new Valuation(part);
         return new ParquetExporter(
-                ExportColumn.PUBLISHED,
+ExportColumn.appendAttributes(ExportColumn.PUBLISHED, part),
                 valuation,
                 ParquetTypes.deriveFromInstruments(valuation, usesTextDecimals),
                 codec);
@@ -177,15 +184,21 @@ public final class ParquetExporter {
             int endIndex = Math.min(table.cut.getChunkCount(), (groupIndex + 1) * CHUNKS_PER_ROW_GROUP);
             for (int chunkIndex = groupIndex * CHUNKS_PER_ROW_GROUP; chunkIndex < endIndex; chunkIndex++) {
                 int chunkRowCount = valued.forEachRow(table.cut, chunkIndex, this::encodeRow);
-                encoders.forEach(encoder -> encoder.finishDataPage(chunkRowCount));
+                if (chunkRowCount > 0) {
+encoders.forEach(encoder -> encoder.finishDataPage(chunkRowCount));
+}
                 rowCount += chunkRowCount;
             }
+if (rowCount > 0) {
             encoders.forEach(ColumnEncoder::finishRowGroup);
+}
         }
 
         @Override
         public void writeBlock() throws IOException {
-            table.writer.writeRowGroup(rowCount, encoders);
+            if (rowCount > 0) {
+table.writer.writeRowGroup(rowCount, encoders);
+}
         }
 
         private ColumnEncoder createEncoder(ExportColumn column) {

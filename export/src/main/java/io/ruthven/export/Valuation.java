@@ -1,5 +1,9 @@
 package io.ruthven.export;
 
+import io.ruthven.protocol.command.Attributes;
+import io.ruthven.protocol.cut.RowSelection;
+import io.ruthven.protocol.cut.InstrumentEntry;
+import io.ruthven.protocol.cut.AccountEntry;
 import io.ruthven.export.ExportColumn.Owner;
 import io.ruthven.export.ExportColumn.Term;
 import io.ruthven.protocol.command.Account;
@@ -15,6 +19,8 @@ import java.util.concurrent.ForkJoinTask;
 public final class Valuation {
     private final SliceRange slices;
     private final List<Account> accounts;
+    private final List<AccountEntry> accountEntries;
+    private final List<InstrumentEntry> instrumentEntries;
     private final IdIndex accountIndexes;
     private final List<Instrument> instruments;
     private final IdIndex instrumentIndexes;
@@ -26,12 +32,21 @@ public final class Valuation {
     final DecimalArray marks;
     final DecimalArray unitValues;
 
+    final RowSelection selection;
+
     public Valuation(Cut cut) {
+        this(cut, RowSelection.ALL);
+    }
+
+    /** Its {@link ValuedRow}s skip the rows that {@code selection} excludes. */
+    Valuation(Cut cut, RowSelection selection) {
+        this.selection = selection;
         ForkJoinTask<List<Mark>> decodedMarks =
                 ForkJoinTask.adapt(cut::decodeMarks).fork();
-        ForkJoinTask<List<Account>> decodedAccounts =
-                ForkJoinTask.adapt(cut::decodeAccounts).fork();
-        instruments = cut.decodeInstruments();
+        ForkJoinTask<List<AccountEntry>> decodedAccounts =
+                ForkJoinTask.adapt(cut::decodeAccountEntries).fork();
+instrumentEntries = cut.decodeInstrumentEntries();
+instruments = instrumentEntries.stream().map(InstrumentEntry::instrument).toList();
         int[] ids = new int[instruments.size()];
         quantityScales = new byte[ids.length];
         cashScales = new byte[ids.length];
@@ -47,13 +62,17 @@ public final class Valuation {
         marks = new DecimalArray(ids.length);
         unitValues = new DecimalArray(ids.length);
         decodedMarks.join().forEach(this::addMark);
-        accounts = decodedAccounts.join();
+accountEntries = decodedAccounts.join();
+accounts = accountEntries.stream().map(AccountEntry::account).toList();
         accountIndexes = indexAccounts(accounts);
         slices = cut.getSlices();
     }
 
     private Valuation(Valuation shared, Cut part) {
-        accounts = part.decodeAccounts();
+selection = RowSelection.ALL;
+accountEntries = part.decodeAccountEntries();
+accounts = accountEntries.stream().map(AccountEntry::account).toList();
+instrumentEntries = shared.instrumentEntries;
         accountIndexes = indexAccounts(accounts);
         slices = part.getSlices();
         instruments = shared.instruments;
@@ -78,6 +97,10 @@ public final class Valuation {
         return owner == Owner.ACCOUNT
                 ? accounts.get(index).id()
                 : instruments.get(index).id();
+    }
+
+    Attributes getAttributes(Owner owner, int index) {
+        return owner == Owner.ACCOUNT ? accountEntries.get(index).attributes() : instrumentEntries.get(index).attributes();
     }
 
     DecimalArray getTerms(Term term) {

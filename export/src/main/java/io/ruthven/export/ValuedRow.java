@@ -24,21 +24,25 @@ final class ValuedRow {
         this.valuation = valuation;
     }
 
-    /** Runs {@code action} with each row of a chunk as the current row, and returns the row count. */
+    /** Runs {@code action} with each selected row of a chunk as the current row, and returns their count. */
     int forEachRow(Cut cut, int chunkIndex, Runnable action) {
         cut.decodeChunk(chunkIndex, rows);
         // In a loop of their own, the cache misses of the lookups overlap.
         for (int index = 0; index < rows.getRowCount(); index++) {
             instrumentIndexes[index] = valuation.getInstrumentIndex(rows.getInstrumentId(index));
         }
+int selectedCount = 0;
         for (row = 0; row < rows.getRowCount(); row++) {
             if (row == 0 || rows.getAccountId(row) != rows.getAccountId(row - 1)) {
                 accountIndex = valuation.getAccountIndex(rows.getAccountId(row));
             }
+if (valuation.selection.includesAccount(accountIndex) && valuation.selection.includesInstrument(instrumentIndexes[row])) {
             valueRow(instrumentIndexes[row]);
             action.run();
+            selectedCount++;
+}
         }
-        return rows.getRowCount();
+        return selectedCount;
     }
 
     int getAccountIndex() {

@@ -134,6 +134,41 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
         "307": {$ref: "#/components/responses/NotLeader"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/attributes:
+    post:
+      summary: Changes the stated attributes of existing accounts and instruments. For administrators
+      parameters:
+        - $ref: "#/components/parameters/ClusterId"
+        - $ref: "#/components/parameters/MinPosition"
+        - $ref: "#/components/parameters/MinTerm"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [entries]
+              properties:
+                entries:
+                  type: array
+                  minItems: 1
+                  maxItems: 1000
+                  items:
+                    type: object
+                    additionalProperties: false
+                    required: [attributes]
+                    description: Has either account_id or instrument_id.
+                    properties:
+                      account_id: {type: integer, minimum: 1}
+                      instrument_id: {type: integer, minimum: 1}
+                      attributes: {type: object, description: A string for each name. An empty string or null removes the attribute.}
+      responses:
+        "200":
+          description: One result for each entry
+          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "307": {$ref: "#/components/responses/NotLeader"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/cuts:
     get:
       summary: The retained cuts, newest first

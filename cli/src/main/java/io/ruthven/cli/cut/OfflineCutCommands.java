@@ -1,5 +1,7 @@
 package io.ruthven.cli.cut;
 
+import java.util.ArrayList;
+import io.ruthven.protocol.cut.RowSelection;
 import io.ruthven.cli.framework.BaseCommand;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
@@ -91,14 +93,17 @@ final class OfflineCutCommands {
         @Option(names = "--slices", paramLabel = "A-B", description = "Write only the rows of these slices.")
         private @Nullable SliceRange slices;
 
+@Option(names = "--where", paramLabel = "NAME=VALUE", description = "Only the rows with this attribute, desk, currency or symbol. Values of one name are alternatives.")
+private List<String> conditions = new ArrayList<>();
+
         @Override
         protected ExitStatus runCommand() throws IOException {
             Cut cut = CutCommand.readCut(cutFile, slices);
-
+RowSelection selection = RowSelection.evaluateConditions(cut, conditions);
             OutputFile.writeFile(outputFile, output -> {
                 switch (format) {
-                    case CSV -> CsvExporter.exportCut(cut, output);
-                    case PARQUET -> ParquetExporter.exportCut(cut, output);
+                    case CSV -> CsvExporter.exportRows(cut, selection, output);
+                    case PARQUET -> ParquetExporter.exportRows(cut, selection, output);
                 }
             });
             printResult(CutCommand.describeCut(cut).put("output", outputFile));

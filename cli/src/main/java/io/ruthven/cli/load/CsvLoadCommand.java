@@ -1,5 +1,9 @@
 package io.ruthven.cli.load;
 
+import io.ruthven.cli.framework.JsonObject;
+import io.ruthven.client.load.LoadTotals;
+import java.util.function.IntConsumer;
+import io.ruthven.protocol.command.AttributeOwner;
 import io.ruthven.cli.framework.BaseCommand;
 import io.ruthven.cli.framework.ClientOptions;
 import io.ruthven.cli.framework.CsvFormatOptions;
@@ -61,6 +65,9 @@ abstract class CsvLoadCommand extends BaseCommand {
     @Mixin
     private ClientOptions clientOptions;
 
+    /** Null unless the load has attributes. */
+    private @Nullable AttributeColumns attributes;
+
     interface ResultProducer {
         void produceResults(LoadReport report) throws IOException;
     }
@@ -77,6 +84,22 @@ abstract class CsvLoadCommand extends BaseCommand {
     /** Returns whether the rows are definitions, which may differ from the cluster's. */
     boolean definesReferenceData() {
         return false;
+    }
+
+    /** Makes {@link #createAttributeReader} collect the attributes that {@code options} and the mapping name. */
+    final void openAttributes(AttributeOwner owner, AttributeOptions options) {
+        List<String> names = AttributeColumns.listNames(options.names, formatOptions.toCsvOptions().mapping());
+        attributes = names.isEmpty() ? null : new AttributeColumns(owner, names, file);
+    }
+
+    /** Returns what a parser calls with the ID of each row. */
+    final IntConsumer createAttributeReader(CsvInput input) {
+        return attributes == null ? id -> {} : attributes.createReader(input);
+    }
+
+    /** Returns whether the definition at {@code lineNumber} of the file is known to be applied, once all have results. */
+    boolean isDefinitionLoaded(LoadReport report, long lineNumber) {
+        return !report.hasFailedLine(lineNumber);
     }
 
     /** Returns the receiver of the commands of {@code input}, which passes them on to {@code submitter}. */
@@ -96,6 +119,9 @@ abstract class CsvLoadCommand extends BaseCommand {
             return loadFile(clients);
         } finally {
             clients.forEach(RuthvenClient::close);
+if (attributes != null) {
+ attributes.close();
+}
         }
     }
 
@@ -175,6 +201,10 @@ abstract class CsvLoadCommand extends BaseCommand {
 
     /** Reads new segments, which have none of the checks that need reference data. */
     final ExitStatus reportRowsAsUnknown(List<RuthvenClient> clients, List<CsvInput> inputs) throws IOException {
+if (attributes != null) {
+ attributes.close();
+ attributes = null;
+}
         AtomicReference<String> fileName = new AtomicReference<>();
         return reportRows(clients, lineNumber -> fileName.get() + ", line " + lineNumber, report -> {
             for (CsvInput input : inputs) {
@@ -226,19 +256,35 @@ abstract class CsvLoadCommand extends BaseCommand {
 
     final ExitStatus reportRows(List<RuthvenClient> clients, LongFunction<String> locator, ResultProducer producer)
             throws IOException {
+AttributeColumns columns = attributes;
         try (OutputFile results = resultsFile == null ? null : new OutputFile(resultsFile)) {
             LoadReport report;
             try (OutputStream output = results == null ? null : results.openStream()) {
                 report = new LoadReport(locator, this::printMessage, startProgress("rows loaded"), output);
+if (columns != null) {
+ columns.defineNames(clients.get(0));
+ report.trackFailedLines();
+}
                 producer.produceResults(report);
             }
             if (results != null) {
                 results.commit();
             }
             report.printSummary(clients.get(0));
-            printResult(report.toJson());
-            return ExitStatus.fromSuccess(report.getFailedRowCount() == 0);
+            JsonObject json = report.toJson();
+            boolean areAttributesSet = columns == null || submitAttributes(columns, clients.get(0), report, json);
+            printResult(json);
+            return ExitStatus.fromSuccess(report.getFailedRowCount() == 0 && areAttributesSet);
         }
+    }
+
+    private boolean submitAttributes(AttributeColumns columns, RuthvenClient client, LoadReport report, JsonObject json) {
+        LoadTotals totals = columns.submitValues(client, lineNumber -> isDefinitionLoaded(report, lineNumber));
+        json.put("attributes_applied", totals.appliedRowCount()).put("attributes_failed", totals.failedRowCount());
+        if (totals.firstFailure() != null) {
+            printMessage("cannot set " + totals.firstFailure() + "; loading the file again is safe");
+        }
+        return totals.failedRowCount() == 0;
     }
 
     private void checkOptions() throws IOException {

@@ -1,5 +1,11 @@
 package io.ruthven.cli.load;
 
+import io.ruthven.protocol.command.SetAttributes;
+import io.ruthven.protocol.command.Attributes;
+import io.ruthven.protocol.command.AttributeOwner;
+import io.ruthven.protocol.cut.AccountEntry;
+import io.ruthven.protocol.cut.InstrumentEntry;
+import io.ruthven.protocol.cut.AttributeName;
 import io.ruthven.cli.framework.CommandFailedException;
 import io.ruthven.cli.framework.UsageException;
 import io.ruthven.client.RuthvenClient;
@@ -29,6 +35,7 @@ final class CutReferenceData {
     static void defineMissingEntries(RuthvenClient client, Cut cut) {
         List<Command> definitions = listDefinitions(client, cut);
         if (!definitions.isEmpty()) {
+            definitions.addAll(listAttributes(cut, definitions));
             checkResults(definitions.stream().map(client::submit).toList().stream()
                     .map(CompletableFuture::join)
                     .toList());
@@ -56,6 +63,36 @@ final class CutReferenceData {
         accounts.forEach(account ->
                 definitions.add(canUpdateFields ? new UpdateAccount(account, Set.of()) : new PutAccount(account)));
         return definitions;
+    }
+
+    /** Returns the commands that give the entries of {@code definitions} their attributes in {@code cut}. */
+    private static List<Command> listAttributes(Cut cut, List<Command> definitions) {
+        List<AttributeName> names = cut.decodeAttributeNames();
+        List<Command> commands = new ArrayList<>();
+        if (names.isEmpty()) {
+            return commands;
+        }
+        Set<Command> missing = Set.copyOf(definitions);
+        for (InstrumentEntry entry : cut.decodeInstrumentEntries()) {
+            if (missing.contains(new UpdateInstrument(entry.instrument(), Set.of()))) {
+                addAttributes(commands, names, AttributeOwner.INSTRUMENT, entry.getId(), entry.attributes());
+            }
+        }
+        for (AccountEntry entry : cut.decodeAccountEntries()) {
+            if (missing.contains(new UpdateAccount(entry.account(), Set.of()))) {
+                addAttributes(commands, names, AttributeOwner.ACCOUNT, entry.getId(), entry.attributes());
+            }
+        }
+        return commands;
+    }
+
+    private static void addAttributes(List<Command> commands, List<AttributeName> names, AttributeOwner owner, int id, Attributes attributes) {
+        Map<String, String> values = names.stream()
+                .filter(name -> name.kind() == owner && !attributes.getValue(name.index()).isEmpty())
+                .collect(Collectors.toMap(AttributeName::name, name -> attributes.getValue(name.index())));
+        if (!values.isEmpty()) {
+            commands.add(SetAttributes.of(owner, id, values));
+        }
     }
 
     private static <T> List<T> listMissingEntries(

@@ -36,7 +36,7 @@ final class DefinitionFields {
                 .collect(Collectors.toSet());
     }
 
-    private static boolean isStated(CsvField field) {
+    static boolean isStated(CsvField field) {
         return !field.isEmpty() || (field.isPresent() && field.getIndex() < 0);
     }
 }

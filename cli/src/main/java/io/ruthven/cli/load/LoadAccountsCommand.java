@@ -1,5 +1,8 @@
 package io.ruthven.cli.load;
 
+import java.util.function.IntConsumer;
+import io.ruthven.protocol.command.AttributeOwner;
+import picocli.CommandLine.Mixin;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.read.ReadStream;
@@ -40,8 +43,12 @@ final class LoadAccountsCommand extends SortedLoadCommand {
     /** If false, a row is sent as a whole definition, which can revert a concurrent update of another column. */
     private boolean canUpdateFields;
 
+    @Mixin
+    private AttributeOptions attributeOptions;
+
     @Override
     ExitStatus loadFile(List<RuthvenClient> clients) throws IOException {
+openAttributes(AttributeOwner.ACCOUNT, attributeOptions);
         RuthvenClient client = clients.get(0);
         try (ReadStream<Account> accounts = client.openAccounts().join()) {
             canUpdateFields = ReferenceDataCommands.canUpdateFields(client);
@@ -66,6 +73,12 @@ final class LoadAccountsCommand extends SortedLoadCommand {
         return true;
     }
 
+    /** No rule rejects a single account, so after a failure the cluster would refuse the attributes too. */
+    @Override
+    boolean isDefinitionLoaded(LoadReport report, long lineNumber) {
+        return report.getFailedRowCount() == 0;
+    }
+
     @Override
     String describeRepeat(String firstLocation) {
         return KeyedRows.describeRepeat(firstLocation);
@@ -85,6 +98,7 @@ final class LoadAccountsCommand extends SortedLoadCommand {
         DeskNames desks = new DeskNames(currentDesks, isRereading() ? message -> {} : this::printMessage);
         Map<UpdateAccount.Field, CsvField> fields =
                 Map.of(UpdateAccount.Field.NAME, name, UpdateAccount.Field.DESK, desk);
+IntConsumer attributeReader = createAttributeReader(input);
         return () -> {
             int accountId = id.getInt(1, Integer.MAX_VALUE);
             Account current = findCurrentAccount(accountId);
@@ -95,6 +109,7 @@ final class LoadAccountsCommand extends SortedLoadCommand {
                     DefinitionFields.mergeField(
                             desk, current, currentAccounts.values(), Account::desk, desks::parseDesk));
             checkRepeat(input, id);
+attributeReader.accept(accountId);
             boolean statesAll = !name.isEmpty() && !desk.isEmpty();
             return new UpdateAccount(
                     account, statesAll ? AccountRecords.ALL_FIELDS : DefinitionFields.selectStated(fields));

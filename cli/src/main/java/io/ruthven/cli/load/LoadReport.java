@@ -2,6 +2,7 @@ package io.ruthven.cli.load;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.util.Objects;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.Progress;
 import io.ruthven.client.RuthvenClient;
@@ -36,6 +37,7 @@ final class LoadReport implements ResultWindow.Listener {
     private final Set<Long> describedLineNumbers = new HashSet<>();
     private final RejectionExplainer explainer = new RejectionExplainer();
     private final Queue<UnknownName> unknownNames = new ArrayDeque<>();
+    private @Nullable Set<Long> failedLineNumbers;
     private long rowNumber;
     private final RebookingCheck rebookingCheck = new RebookingCheck();
     private boolean checksRebookings;
@@ -68,6 +70,9 @@ final class LoadReport implements ResultWindow.Listener {
         Result result = convertPlaceholderResult(lineNumber, commandResult);
         rowCountsByStatus[result.status().getCode()] += rowCount;
 
+if (failedLineNumbers != null && !result.isSuccess()) {
+ failedLineNumbers.add(lineNumber);
+}
         if (checksRebookings) {
             rebookingCheck.recordResult(lineNumber, result);
         }
@@ -127,6 +132,16 @@ final class LoadReport implements ResultWindow.Listener {
         rowNumber += rowCount;
         progress.reportCount(rowNumber);
         return true;
+    }
+
+    /** Must precede the first result of a load that calls {@link #hasFailedLine}. */
+    void trackFailedLines() {
+        failedLineNumbers = new HashSet<>();
+    }
+
+    /** Does not know the rows of {@link #tryCountRows}. */
+    boolean hasFailedLine(long lineNumber) {
+        return Objects.requireNonNull(failedLineNumbers).contains(lineNumber);
     }
 
     /** Must precede the first result of a load that calls {@link #checkRebookings}. */

@@ -1,5 +1,8 @@
 package io.ruthven.cli.load;
 
+import java.util.function.IntConsumer;
+import io.ruthven.protocol.command.AttributeOwner;
+import picocli.CommandLine.Mixin;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.csv.CsvColumn;
@@ -71,8 +74,12 @@ final class ReferenceDataCommands {
         private static final CsvColumn ID = CsvColumn.ofText("instrument_id");
         private static final CsvColumn SYMBOL = CsvColumn.ofText("symbol", "ticker");
 
+@Mixin
+private AttributeOptions attributeOptions;
+
         @Override
         void fetchDefinitions(RuthvenClient client) {
+openAttributes(AttributeOwner.INSTRUMENT, attributeOptions);
             client.listInstruments()
                     .join()
                     .value()
@@ -129,10 +136,12 @@ final class ReferenceDataCommands {
                     priceScale,
                     UpdateInstrument.Field.QUANTITY_SCALE,
                     quantityScale);
+IntConsumer attributeReader = createAttributeReader(input);
             KeyedRows<Integer, Instrument> instruments = new KeyedRows<>(id);
             return () -> {
                 Instrument instrument = parser.get();
                 instruments.addRow(instrument.id(), instrument);
+attributeReader.accept(instrument.id());
                 return canUpdateFields
                         ? new UpdateInstrument(instrument, DefinitionFields.selectStated(fields))
                         : new PutInstrument(instrument);

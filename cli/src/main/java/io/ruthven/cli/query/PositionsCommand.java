@@ -1,5 +1,10 @@
 package io.ruthven.cli.query;
 
+import io.ruthven.cli.framework.CommandFailedException;
+import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.UUID;
+import io.ruthven.protocol.cut.Cut;
 import io.ruthven.cli.framework.ClientCommand;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
@@ -33,6 +38,9 @@ public final class PositionsCommand extends ClientCommand {
     @Option(names = "--instrument", paramLabel = "I", description = "An instrument ID or symbol (default: all).")
     private @Nullable String instrument;
 
+@Option(names = "--where", paramLabel = "NAME=VALUE", description = "Only the rows with this attribute, desk, currency or symbol. Values of one name are alternatives. Takes a cut.")
+private List<String> conditions = new ArrayList<>();
+
     @Option(names = "--min-position", paramLabel = "N", description = "Read at log position N or later.")
     private long minPosition;
 
@@ -41,16 +49,18 @@ public final class PositionsCommand extends ClientCommand {
         if (minPosition < 0) {
             throw new UsageException("--min-position must not be negative, but is " + minPosition);
         }
-        if (account == null ? desk.isEmpty() && instrument == null : !desk.isEmpty()) {
+        if (account == null ? desk.isEmpty() && instrument == null && conditions.isEmpty() : !desk.isEmpty()) {
             throw new UsageException(
-                    "expected --account, --desk or --instrument; only --instrument combines with another");
+                    "expected --account, --desk, --instrument or --where; only --instrument and --where combine with another");
         }
         int instrumentId =
                 instrument == null ? ALL_INSTRUMENTS : ClusterReferences.resolveInstrument(client, instrument);
-        if (account == null) {
+if (!conditions.isEmpty()) {
+ printSelectedRows(client, instrumentId);
+} else if (account == null) {
             try (ReadStream<NamedRow> rows =
                     awaitRead(client.openPositions(new Query.Rows(desk, instrumentId), minPosition))) {
-                printNamedRows(rows);
+                printNamedRows(rows.getWatermark().position(), rows.streamBatches().flatMap(List::stream));
             }
         } else {
             Versioned<List<PositionRow>> answer = awaitRead(
@@ -66,16 +76,29 @@ public final class PositionsCommand extends ClientCommand {
         return ExitStatus.SUCCESS;
     }
 
+    private void printSelectedRows(RuthvenClient client, int instrumentId) {
+        int accountId = account == null ? 0 : ClusterReferences.resolveAccount(client, account);
+        List<String> allConditions = new ArrayList<>(conditions);
+        if (!desk.isEmpty()) {
+            allConditions.add("desk=" + desk);
+        }
+        try (Cut cut = client.getCutClient().createCut("positions-" + UUID.randomUUID(), "").join()) {
+            if (cut.getPosition() < minPosition) {
+                throw new CommandFailedException("the log ends at position " + cut.getPosition() + ", before --min-position " + minPosition);
+            }
+            printNamedRows(cut.getPosition(), SelectedPositions.streamRows(cut, allConditions, accountId, instrumentId));
+        }
+    }
+
     /** Prints while it reads. A failure leaves the JSON unterminated, so that it cannot pass for a whole answer. */
-    private void printNamedRows(ReadStream<NamedRow> stream) {
-        Iterator<JsonObject> rows = stream.streamBatches()
-                .flatMap(List::stream)
+    private void printNamedRows(long position, Stream<NamedRow> stream) {
+        Iterator<JsonObject> rows = stream
                 .map(named -> describeRow(named.row())
                         .put("account_name", named.accountName())
                         .put("symbol", named.symbol()))
                 .iterator();
         printResult(new JsonObject()
-                .put("position", stream.getWatermark().position())
+                .put("position", position)
                 .put("rows", rows));
     }
 

@@ -1,5 +1,7 @@
 package io.ruthven.cli.risk;
 
+import io.ruthven.risk.report.Amounts;
+import io.ruthven.risk.report.RiskReport.GroupRisk;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.JsonObject.FieldWriter;
 import io.ruthven.cli.framework.JsonObject.Streamed;
@@ -61,6 +63,9 @@ final class ReportJson {
         if (previous != null) {
             json.put("previous_position", previous.cutHeader().position());
         }
+        if (!report.settings().groupNames().isEmpty()) {
+            json.put("groups", report.groups().stream().map(ReportJson::describeGroup).toList());
+        }
         return json.put("firm", describeFirm())
                 .put("desks", report.desks().stream().map(this::describeDesk).toList())
                 .put(
@@ -83,6 +88,9 @@ final class ReportJson {
                 .put("marks_stale", report.areMarksStale())
                 .put("currency", report.currency());
         report.marketDataChecksums().forEach((role, checksum) -> json.put(role + "_checksum", checksum));
+if (!report.settings().conditions().isEmpty()) {
+ json.put("where", report.settings().conditions());
+}
         return json.put("model", MODEL_NOTE)
                 .put("window", dates.size())
                 .put("first_scenario_date", dates.get(0))
@@ -109,6 +117,19 @@ final class ReportJson {
     private Streamed describeFirm() {
         return json ->
                 putFigures(json, report.firm(), report.listAccounts(), previous == null ? null : previous.firm());
+    }
+
+    private static JsonObject describeGroup(GroupRisk group) {
+        JsonObject key = new JsonObject();
+        group.key().forEach(key::put);
+        Amounts amounts = group.amounts();
+        return new JsonObject()
+                .put("key", key)
+                .put("profit", amounts == null ? null : amounts.profit())
+                .put("gross_exposure", amounts == null ? null : amounts.grossExposure())
+                .put("net_exposure", amounts == null ? null : amounts.netExposure())
+                .put("var", amounts == null ? null : group.valueAtRisk())
+                .put("es", amounts == null ? null : group.expectedShortfall());
     }
 
     private Streamed describeDesk(DeskRisk desk) {

@@ -1,5 +1,8 @@
 package io.ruthven.cli.risk;
 
+import java.util.stream.Collectors;
+import io.ruthven.risk.report.Amounts;
+import io.ruthven.risk.report.RiskReport.GroupRisk;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.TextPrinter;
 import io.ruthven.protocol.command.Account;
@@ -24,10 +27,11 @@ final class ReportText {
 
     static void printReport(PrintWriter out, RiskReport report, EndOfDayBaseline baseline) {
         int limit = report.settings().contributorCount();
-        out.println("Cut " + report.cutHeader().position() + ", in " + report.currency()
+        out.println("Cut " + report.cutHeader().position() + report.settings().conditions().stream().map(condition -> ", " + condition).collect(Collectors.joining()) + ", in " + report.currency()
                 + (report.isComplete() ? "" : ": INCOMPLETE"));
         printTable(out, "firm", List.of(describeScope("firm", report.firm(), report.listAccounts(), baseline)), limit);
         printTable(out, "missing", ReportJson.describeMissingInputs(report.missingInputs()), limit);
+        printTable(out, "groups by value at risk", report.groups().stream().sorted(Comparator.comparingDouble(GroupRisk::valueAtRisk).reversed()).map(ReportText::describeGroup), report.groups().size(), limit);
         printTable(
                 out,
                 "desks by value at risk",
@@ -109,12 +113,22 @@ final class ReportText {
             return row.put("profit_since_eod", "incomplete");
         }
         BigDecimal profitSinceEndOfDay = baseline.computeProfitSince(figures, accounts);
-        return row.put("profit_since_eod", profitSinceEndOfDay == null ? null : formatAmount(profitSinceEndOfDay))
-                .put("profit", formatAmount(figures.amounts().profit()))
-                .put("gross_exposure", formatAmount(figures.amounts().grossExposure()))
-                .put("net_exposure", formatAmount(figures.amounts().netExposure()))
-                .put("var", formatAmount(figures.valueAtRisk()))
-                .put("es", formatAmount(figures.expectedShortfall()));
+        row.put("profit_since_eod", profitSinceEndOfDay == null ? null : formatAmount(profitSinceEndOfDay));
+        return putFigures(row, figures.amounts(), figures.valueAtRisk(), figures.expectedShortfall());
+    }
+
+    private static JsonObject describeGroup(GroupRisk group) {
+        JsonObject row = new JsonObject().put("name", group.key().entrySet().stream().map(entry -> entry.getKey() + "=" + entry.getValue()).collect(Collectors.joining(", ")));
+        Amounts amounts = group.amounts();
+        return amounts == null ? row.put("profit", "incomplete") : putFigures(row, amounts, group.valueAtRisk(), group.expectedShortfall());
+    }
+
+    private static JsonObject putFigures(JsonObject row, Amounts amounts, double valueAtRisk, double expectedShortfall) {
+        return row.put("profit", formatAmount(amounts.profit()))
+                .put("gross_exposure", formatAmount(amounts.grossExposure()))
+                .put("net_exposure", formatAmount(amounts.netExposure()))
+                .put("var", formatAmount(valueAtRisk))
+                .put("es", formatAmount(expectedShortfall));
     }
 
     private static List<JsonObject> describeContributors(List<Contributor> contributors) {

@@ -1,5 +1,7 @@
 package io.ruthven.cli.risk;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.ruthven.cli.framework.BaseCommand;
 import io.ruthven.cli.framework.ClientOptions;
 import io.ruthven.cli.framework.ErrorReporter;
@@ -73,6 +75,12 @@ final class VarCommand extends BaseCommand {
             description = "State that no split precedes a cut that has no list of splits beside it.")
     private boolean hasNoSplits;
 
+@Option(names = "--where", paramLabel = "NAME=VALUE", description = "Only the rows with this attribute, desk, currency or symbol. Values of one name are alternatives.")
+private List<String> conditions = new ArrayList<>();
+
+@Option(names = "--group-by", paramLabel = "NAME", description = "Add figures for each value of this attribute, desk, currency or symbol. Several names form one key.")
+private List<String> groupNames = new ArrayList<>();
+
     @Mixin
     private ClientOptions clientOptions;
 
@@ -84,7 +92,7 @@ final class VarCommand extends BaseCommand {
 
     @Override
     protected ExitStatus runCommand() throws IOException {
-        RiskSettings settings = riskOptions.toSettings();
+        RiskSettings settings = riskOptions.toSettings().withSelection(conditions, groupNames);
         MarketDataFiles marketDataFiles = riskOptions.toMarketDataFiles();
         Cut cut = CutFile.readCut(cutFile);
         SplitMerger merger = new SplitMerger(findSplits(cut));
@@ -200,6 +208,9 @@ final class VarCommand extends BaseCommand {
     }
 
     private EndOfDayBaseline readBaseline(Cut cut, RiskReport report) throws IOException {
+        if (!report.hasWholeAccounts()) {
+            return EndOfDayBaseline.ofUnavailable("the baseline is by account, and --where omits some instruments");
+        }
         if (endOfDayDirectory == null) {
             long position = report.cutHeader().previousEndOfDayPosition();
             return position == 0

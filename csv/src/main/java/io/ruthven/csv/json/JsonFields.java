@@ -1,5 +1,7 @@
 package io.ruthven.csv.json;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.InputField;
 import io.ruthven.csv.KeyKind;
@@ -137,7 +139,20 @@ public final class JsonFields {
                 .map(field -> field.value().asString());
     }
 
-    List<JsonFields> getObjects(String name) {
+    /** Returns the fields of an object of strings. A null is an empty string. */
+    public Map<String, String> getTextsByName(String name) {
+        JsonFields nested = new JsonFields(object.path(name), path + "." + name);
+        Map<String, String> texts = new HashMap<>();
+        for (Map.Entry<String, JsonNode> field : nested.object.properties()) {
+            if (!field.getValue().isString() && !field.getValue().isNull()) {
+                throw nested.createError("field " + field.getKey() + " must be a string or null");
+            }
+            texts.put(field.getKey(), field.getValue().isNull() ? "" : field.getValue().asString());
+        }
+        return texts;
+    }
+
+    public List<JsonFields> getObjects(String name) {
         JsonNode array = object.path(name);
         if (!array.isArray() || array.isEmpty()) {
             throw createError("field " + name + " must be a non-empty array");

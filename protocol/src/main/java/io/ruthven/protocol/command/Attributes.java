@@ -1,5 +1,6 @@
 package io.ruthven.protocol.command;
 
+import java.util.Locale;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import java.util.List;
@@ -55,6 +56,11 @@ public record Attributes(List<Entry> entries) {
                         "attribute name index " + entries.get(index).nameIndex() + " is repeated or unsorted");
             }
         }
+    }
+
+    /** Maps a header such as "Legal Entity" to the name legal_entity. */
+    public static String normalizeName(String text) {
+        return text.strip().toLowerCase(Locale.ROOT).replaceAll("[ -]+", "_");
     }
 
     /** Throws {@link InvalidCommandException} unless an attribute may have {@code name}. */

@@ -1,5 +1,8 @@
 package io.ruthven.risk.report;
 
+import io.ruthven.risk.report.RiskReport.GroupRisk;
+import java.util.Arrays;
+import io.ruthven.protocol.cut.RowSelection;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.Cut;
@@ -48,8 +51,8 @@ public final class RiskCalculator {
     private final AccountRisk[] accounts;
 
     private RiskCalculator(
-            Cut cut, SplitHistory splits, MarketData marketData, RiskSettings settings, RetiredInstruments retired) {
-        portfolio = Portfolio.decodeCut(cut);
+            Cut cut, Portfolio portfolio, SplitHistory splits, MarketData marketData, RiskSettings settings, RetiredInstruments retired) {
+        this.portfolio = portfolio;
         missing = new MissingInputs(portfolio);
         valuation = new AccountValuation(cut, portfolio, settings.currency(), splits, missing);
         scenarios = new ScenarioSet(
@@ -76,7 +79,15 @@ public final class RiskCalculator {
     /** Also accepts the overrides of {@code retired} instruments, and lists them. */
     public static RiskReport computeReport(
             Cut cut, SplitHistory splits, MarketData marketData, RiskSettings settings, RetiredInstruments retired) {
-        RiskCalculator calculator = new RiskCalculator(cut, splits, marketData, settings, retired);
+        RowSelection selection = RowSelection.evaluateConditions(cut, settings.conditions());
+        Portfolio portfolio = Portfolio.decodeCut(cut).selectRows(selection);
+        List<GroupRisk> groups = List.of();
+        if (!settings.groupNames().isEmpty()) {
+            // The same rows need the same inputs, and so get the same currency.
+            RowGroups rowGroups = RowGroups.groupRows(cut, selection, portfolio, settings.groupNames());
+            groups = new RiskCalculator(cut, rowGroups.rows(), splits, marketData, settings, retired).computeGroups(rowGroups.keys());
+        }
+        RiskCalculator calculator = new RiskCalculator(cut, portfolio, splits, marketData, settings, retired);
         calculator.computeAccounts();
         List<DeskRisk> desks = calculator.computeDesks();
         return new RiskReport(
@@ -93,7 +104,24 @@ public final class RiskCalculator {
                 calculator.missing.listInputs(),
                 calculator.computeFirm(desks),
                 desks.stream().filter(desk -> !desk.desk().equals(NO_DESK)).toList(),
-                List.of(calculator.accounts));
+                List.of(calculator.accounts), groups, selection.includesAllInstruments());
+    }
+
+    /** Requires the portfolio of {@link RowGroups}. */
+    private List<GroupRisk> computeGroups(List<Map<String, String>> keys) {
+        GroupRisk[] groups = new GroupRisk[keys.size()];
+        ParallelLoop.forEachIndex(groups.length, group -> groups[group] = computeGroup(group, keys.get(group)));
+        Arrays.sort(groups, Comparator.comparing(GroupRisk::key, RowGroups.KEY_ORDER));
+        return List.of(groups);
+    }
+
+    private GroupRisk computeGroup(int group, Map<String, String> key) {
+        if (missing.affectsAccount(group)) {
+            return new GroupRisk(key, null, Double.NaN, Double.NaN);
+        }
+        double[] profits = matrix.computeAccountProfits(group);
+        LossTail tail = new LossTail(profits, varSize, shortfallSize);
+        return new GroupRisk(key, valuation.valueAccount(group), tail.getValueAtRisk(), tail.computeShortfall(profits));
     }
 
     private void computeAccounts() {

@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
  * @param overrides the instruments whose scenarios are not their own relative price changes
  * @param retiredOverrides the IDs and symbols in the market data whose instruments are retired
  * @param desks in order of name; an account without a desk counts only for the firm
- * @param accounts every account, in order of ID
+ * @param accounts every selected account, in order of ID
+ * @param groups in order of key
+ * @param hasWholeAccounts false if a condition omits some instruments
  */
 public record RiskReport(
         CutHeader cutHeader,
@@ -35,7 +37,9 @@ public record RiskReport(
         List<MissingInput> missingInputs,
         @Nullable RiskFigures firm,
         List<DeskRisk> desks,
-        List<AccountRisk> accounts) {
+        List<AccountRisk> accounts,
+List<GroupRisk> groups,
+boolean hasWholeAccounts) {
     /** From the Thursday before Easter to the Tuesday after it. */
     private static final int MAX_FRESH_HISTORY_DAYS = 5;
 
@@ -43,6 +47,9 @@ public record RiskReport(
             String desk, List<Account> accounts, @Nullable RiskFigures figures) {}
 
     public record AccountRisk(Account account, @Nullable RiskFigures figures) {}
+
+    /** The rows with the values {@code key}. {@code amounts} is null, and the losses are NaN, if one lacks an input. */
+    public record GroupRisk(Map<String, String> key, @Nullable Amounts amounts, double valueAtRisk, double expectedShortfall) {}
 
     public boolean isComplete() {
         return missingInputs.isEmpty();

@@ -1,5 +1,6 @@
 package io.ruthven.tables.publish;
 
+import java.util.stream.Stream;
 import io.ruthven.export.CsvExporter;
 import io.ruthven.export.CutDescription;
 import io.ruthven.export.ExportColumn;
@@ -87,7 +88,7 @@ public final class PostgresDestination implements Destination {
                     return stored;
                 }
             }
-            return createLoad(connection, cut);
+            return createLoad(connection, cut, ExportColumn.appendAttributes(ExportColumn.PUBLISHED, part));
         });
         if (load.isPublished) {
             return Optional.empty();
@@ -123,7 +124,7 @@ public final class PostgresDestination implements Destination {
                 executeStatement(
                         connection,
                         "CREATE OR REPLACE VIEW \"" + name + "\" AS SELECT " + position
-                                + "::bigint AS position, * FROM "
+                                + "::bigint AS position, " + formatViewColumns(connection, position) + " FROM "
                                 + formatTable(position, true) + " WHERE EXISTS (SELECT FROM " + name
                                 + "_cuts WHERE position = " + position + ")");
             }
@@ -184,7 +185,7 @@ public final class PostgresDestination implements Destination {
         return true;
     }
 
-    private Load createLoad(Connection connection, CutDescription cut) throws SQLException {
+    private Load createLoad(Connection connection, CutDescription cut, List<ExportColumn> columns) throws SQLException {
         executeStatement(
                 connection,
                 "INSERT INTO " + name + "_loads (" + CUT_COLUMNS + ") VALUES (?, ?, ?, ?, ?, ?, ?, ?)",
@@ -198,7 +199,7 @@ public final class PostgresDestination implements Destination {
                 cut.sliceCount());
         executeStatement(
                 connection,
-                ExportColumn.PUBLISHED.stream()
+                columns.stream()
                         .map(PostgresDestination::defineColumn)
                         .collect(Collectors.joining(
                                 ", ", "CREATE TABLE " + formatTable(cut.position(), false) + " (", ")")));
@@ -275,6 +276,28 @@ public final class PostgresDestination implements Destination {
             }
         }
         return rowCounts;
+    }
+
+    /** A view can only gain columns, at its end. An attribute that the cut lacks, as after a restore, stays as null. */
+    private String formatViewColumns(Connection connection, long position) throws SQLException {
+        List<String> tableColumns = readColumns(connection, formatTable(position, true));
+        return Stream.concat(readColumns(connection, '"' + name + '"').stream().skip(1), tableColumns.stream())
+                .distinct()
+                .map(column -> tableColumns.contains(column) ? column : "NULL::text AS " + column)
+                .collect(Collectors.joining(", "));
+    }
+
+    /** Returns the names in order, quoted where SQL needs it; none if {@code relation} does not exist. */
+    private static List<String> readColumns(Connection connection, String relation) throws SQLException {
+        List<String> columns = new ArrayList<>();
+        try (PreparedStatement query = prepareStatement(connection,
+                "SELECT quote_ident(attname) FROM pg_attribute WHERE attrelid = to_regclass(?) AND attnum > 0 AND NOT attisdropped ORDER BY attnum", relation);
+                ResultSet rows = query.executeQuery()) {
+            while (rows.next()) {
+                columns.add(rows.getString(1));
+            }
+        }
+        return columns;
     }
 
     private String formatTable(long position, boolean isPublished) {
