@@ -1,5 +1,6 @@
 package io.ruthven.http;
 
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.client.HistoryToken;
 import io.ruthven.csv.json.JsonFields;
 import io.ruthven.protocol.ByteReader;
@@ -76,7 +77,7 @@ final class CutEndpoints {
     static void createCut(ApiCall call) throws IOException {
         call.requireCategory(CommandType.Category.CUT);
         JsonFields body =
-                call.readBody(Set.of("request_id", "marks_version", "at_position", "at_time"), MAX_BODY_BYTES);
+                call.readBody(Set.of("request_id", "marks_version", "at_position", "at_time", "cut_format"), MAX_BODY_BYTES);
         String requestId =
                 body.findText("request_id").orElseGet(() -> UUID.randomUUID().toString());
         Command command = createCommand(call, body, requestId);
@@ -117,18 +118,24 @@ final class CutEndpoints {
         if (Stream.of(marksVersion, position, time).filter(Optional::isPresent).count() > 1) {
             throw body.createError("at_position, at_time and marks_version exclude each other");
         }
+        boolean isFormat2 = switch (body.findText("cut_format").orElse("")) {
+            case "" -> call.getRelay().isSharded() || Feature.CUT_FORMAT_2.isActiveIn(call.getStatus().stateMachineVersion());
+            case "1" -> false;
+            case "2" -> true;
+            default -> throw body.createError("cut_format must be 1 or 2");
+        };
         try {
             if (time.isPresent()) {
                 return new CreatePastCut(
                         requestId,
-                        findPosition(call, EpochMicros.parseTime(time.get()).toInstant()));
+                        findPosition(call, EpochMicros.parseTime(time.get()).toInstant()), isFormat2);
             }
             return position.isPresent()
-                    ? new CreatePastCut(requestId, Long.parseLong(position.get()))
+                    ? new CreatePastCut(requestId, Long.parseLong(position.get()), isFormat2)
                     : new CreateCut(
                             requestId,
                             marksVersion.orElse(""),
-                            call.getRelay().isSharded() ? CutRoot.FORMAT_VERSION : CreateCut.FORMAT_VERSION);
+                            isFormat2 ? CutRoot.FORMAT_VERSION : CreateCut.FORMAT_VERSION);
         } catch (NumberFormatException e) {
             throw body.createError("at_position '" + position.orElse("") + "' is not an integer");
         } catch (IllegalArgumentException e) {

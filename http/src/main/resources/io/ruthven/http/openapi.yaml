@@ -201,6 +201,7 @@ paths:
                 marks_version: {type: string, description: The latest by default.}
                 at_position: {type: integer, description: Takes a past cut. Excludes marks_version and at_time.}
                 at_time: {type: string, format: date-time, description: Takes a past cut at this time.}
+                cut_format: {type: integer, enum: [1, 2], description: 2 by default. A past cut keeps the format that its position has.}
       responses:
         "200":
           description: The confirmed cut

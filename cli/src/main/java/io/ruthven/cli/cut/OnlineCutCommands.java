@@ -1,5 +1,7 @@
 package io.ruthven.cli.cut;
 
+import io.ruthven.cli.framework.CommandFailedException;
+import java.util.Objects;
 import io.ruthven.cli.framework.ClientCommand;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
@@ -90,7 +92,7 @@ final class OnlineCutCommands {
         @Option(
                 names = "--cut-format",
                 paramLabel = "1|2",
-                description = "Default: 2 with shard servers or --slices, otherwise 1.")
+                description = "Default: 2. Format 1 has no attributes, and needs an unsharded cluster.")
         private @Nullable Integer formatVersion;
 
         @Override
@@ -101,16 +103,24 @@ final class OnlineCutCommands {
             }
             checkFormatOptions();
             String id = requestId == null ? UUID.randomUUID().toString() : requestId;
-            if (time != null) {
-                return cuts.createCutAt(id, time.toInstant());
+            if (time != null || position != null) {
+                boolean prefersFormat2 = formatVersion == null || formatVersion == CutRoot.FORMAT_VERSION;
+                return (time != null ? cuts.createCutAt(id, time.toInstant(), prefersFormat2) : cuts.createCutAt(id, Objects.requireNonNull(position), prefersFormat2))
+                        .thenApply(this::requireStatedFormat);
             }
-            if (position != null) {
-                return cuts.createCutAt(id, position);
+            if (slices != null) {
+                return cuts.createCut(id, marksVersion, slices);
             }
-            return slices != null
-                    ? cuts.createCut(id, marksVersion, slices)
-                    : cuts.createCut(
-                            id, marksVersion, formatVersion == null ? cuts.getDefaultFormatVersion() : formatVersion);
+            return formatVersion == null ? cuts.createCut(id, marksVersion) : cuts.createCut(id, marksVersion, formatVersion);
+        }
+
+        private Cut requireStatedFormat(Cut cut) {
+            if (formatVersion == null || formatVersion == cut.getFormatVersion()) {
+                return cut;
+            }
+            try (cut) {
+                throw new CommandFailedException("position " + cut.getPosition() + " has only format " + cut.getFormatVersion() + "; omit --cut-format");
+            }
         }
 
         private void checkFormatOptions() {
@@ -122,9 +132,9 @@ final class OnlineCutCommands {
             if (slices != null && formatVersion != null && formatVersion != CutRoot.FORMAT_VERSION) {
                 throw new UsageException("--slices needs --cut-format 2, because format 1 has no slices");
             }
-            if ((position != null || time != null) && (slices != null || formatVersion != null)) {
+            if ((position != null || time != null) && slices != null) {
                 throw new UsageException(
-                        "--slices and --cut-format are not supported with --at-position or --at-time; a past cut has the format of its position, or else format 1");
+                        "--slices is not supported with --at-position or --at-time; a past cut has one slice");
             }
         }
     }

@@ -1,5 +1,6 @@
 package io.ruthven.cli.framework;
 
+import io.ruthven.protocol.cut.InvalidSelectionException;
 import io.ruthven.client.config.ConfigException;
 import io.ruthven.csv.CsvException;
 import io.ruthven.protocol.command.InvalidCommandException;
@@ -71,6 +72,7 @@ public final class ErrorReporter implements IParameterExceptionHandler, IExecuti
         Throwable cause = unwrapCause(failure);
         boolean isUsageError = cause instanceof UsageException
                 || cause instanceof CsvException
+|| cause instanceof InvalidSelectionException
                 || cause instanceof ConfigException
                 || cause instanceof InvalidCommandException
                 || cause instanceof FileNotFoundException

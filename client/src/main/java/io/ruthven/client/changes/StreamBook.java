@@ -197,7 +197,7 @@ final class StreamBook extends LiveBook {
                             "live-book-"
                                     + Long.toHexString(
                                             client.getPlatform().getRandom().nextLong()),
-                            "")
+"", CreateCut.FORMAT_VERSION)
                     .thenAcceptAsync(this::reloadAndClose, executor)
                     .whenComplete((result, reloadFailure) -> scheduleRetry(source));
         } else if (error.getCode().isRetryable()) {
@@ -280,7 +280,7 @@ final class StreamBook extends LiveBook {
         Clock clock = client.getPlatform().getClock();
         long startNs = clock.getMonotonicNs();
         return client.getCutClient()
-                .placeCut(requestId, marksVersion)
+                .placeCut(new CreateCut(requestId, marksVersion))
                 .thenComposeAsync(
                         cutPosition ->
                                 fetchCut(cutPosition, CATCH_UP_TIMEOUT_NS + 2 * (clock.getMonotonicNs() - startNs)),

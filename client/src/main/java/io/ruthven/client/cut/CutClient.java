@@ -1,5 +1,6 @@
 package io.ruthven.client.cut;
 
+import java.util.Set;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.EpochMicros;
@@ -36,6 +37,11 @@ import org.jspecify.annotations.Nullable;
 public final class CutClient implements AutoCloseable {
     private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
     private static final int DEFAULT_STREAM_COUNT = Math.max(1, Math.min(3, PROCESSOR_COUNT / 2));
+
+    /** A replica of release 0.3.0 takes a newer command type for malformed. */
+    private static final Set<Reason> FORMAT_REFUSALS = Set.of(Reason.UNSUPPORTED_VERSION, Reason.VERSION_NOT_ACTIVE, Reason.MALFORMED, Reason.CONTENTS_DIFFER);
+
+    private record Placement(Result result, boolean usedFallback) {}
 
     private final RuthvenClient client;
     private final Clock clock;
@@ -78,24 +84,25 @@ public final class CutClient implements AutoCloseable {
         return scheduler.isClosed();
     }
 
-    /** Returns the format of new cuts: 2 if the configuration lists shard servers, and otherwise 1. */
+    /** Returns the format of new cuts, once state machine version 4 is active. */
     public int getDefaultFormatVersion() {
-        return hasShards() ? CutRoot.FORMAT_VERSION : CreateCut.FORMAT_VERSION;
+        return CutRoot.FORMAT_VERSION;
     }
 
     /**
-     * Places a cut in the log and downloads it from the followers, or from the shard servers.
+     * Places a cut in the log and downloads it from the followers, or from the shard servers. It has format 2, unless
+     * state machine version 4 is not yet active or {@code requestId} names a cut of format 1.
      *
      * @param requestId a retry with the same ID returns the same cut
      * @param marksVersion empty for the live version, which has the latest as-of time, if there is any
      */
     public CompletableFuture<Cut> createCut(String requestId, String marksVersion) {
-        return createCut(requestId, marksVersion, getDefaultFormatVersion());
+        return requestCut(new CreateCut(requestId, marksVersion, CutRoot.FORMAT_VERSION), null, !hasShards());
     }
 
     /** Does the same in format 1 or 2. A sharded cluster refuses format 1. */
     public CompletableFuture<Cut> createCut(String requestId, String marksVersion, int formatVersion) {
-        return requestCut(new CreateCut(requestId, marksVersion, formatVersion), null);
+        return requestCut(new CreateCut(requestId, marksVersion, formatVersion), null, false);
     }
 
     /**
@@ -103,31 +110,42 @@ public final class CutClient implements AutoCloseable {
      * the cut; see {@link io.ruthven.protocol.cut.SliceCoverage}.
      */
     public CompletableFuture<Cut> createCut(String requestId, String marksVersion, SliceRange slices) {
-        return requestCut(new CreateCut(requestId, marksVersion, CutRoot.FORMAT_VERSION), slices);
+        return requestCut(new CreateCut(requestId, marksVersion, CutRoot.FORMAT_VERSION), slices, false);
     }
 
     /** Retains the state at an earlier {@code position} as a cut, with the marks that were live there, and downloads it. */
     public CompletableFuture<Cut> createCutAt(String requestId, long position) {
-        return submitCommand(requestId, new CreatePastCut(requestId, position))
-                .thenCompose(result -> getCut(result.position()));
+        return createCutAt(requestId, position, true);
+    }
+
+    /** Does the same. A position that has a cut keeps its format, and one before state machine version 4 has only format 1. */
+    public CompletableFuture<Cut> createCutAt(String requestId, long position, boolean prefersFormat2) {
+        CreatePastCut format1 = new CreatePastCut(requestId, position);
+        return submitCommand(requestId, new CreatePastCut(requestId, position, prefersFormat2), prefersFormat2 ? format1 : null)
+                .thenCompose(placed -> getCut(placed.result().position()));
     }
 
     /** Does the same for the highest position whose log time is not after {@code time}, which must have passed. */
     public CompletableFuture<Cut> createCutAt(String requestId, Instant time) {
+        return createCutAt(requestId, time, true);
+    }
+
+    public CompletableFuture<Cut> createCutAt(String requestId, Instant time, boolean prefersFormat2) {
         Query query = new Query.PositionAt(EpochMicros.fromInstant(time));
-        return submitCommand(requestId, new AdvanceLogTime())
+        return submitCommand(requestId, new AdvanceLogTime(), null)
                 .thenCompose(result -> client.query(query))
-                .thenCompose(answer -> createCutAt(requestId, new ByteReader(answer.value()).readVarLong()));
+                .thenCompose(answer -> createCutAt(requestId, new ByteReader(answer.value()).readVarLong(), prefersFormat2));
     }
 
     /** Places a cut in the log without downloading it, and returns its position. */
     public CompletableFuture<Long> placeCut(String requestId, String marksVersion) {
-        return placeCut(new CreateCut(requestId, marksVersion, getDefaultFormatVersion()));
+        CreateCut command = new CreateCut(requestId, marksVersion, CutRoot.FORMAT_VERSION);
+        return submitCommand(requestId, command, hasShards() ? null : new CreateCut(requestId, marksVersion)).thenApply(placed -> placed.result().position());
     }
 
     /** Does the same in the format of {@code command}. */
     public CompletableFuture<Long> placeCut(CreateCut command) {
-        return submitCommand(command.requestId(), command).thenApply(Result::position);
+        return submitCommand(command.requestId(), command, null).thenApply(placed -> placed.result().position());
     }
 
     /** Internal: returns what a live book needs of cuts in format 2. */
@@ -146,29 +164,46 @@ public final class CutClient implements AutoCloseable {
     }
 
     /** {@code slices} is null for all. */
-    private CompletableFuture<Cut> requestCut(CreateCut command, @Nullable SliceRange slices) {
+    private CompletableFuture<Cut> requestCut(CreateCut command, @Nullable SliceRange slices, boolean acceptsFormat1) {
         // A cut that is shared with a concurrent request is a duplicate, but newer than all that this client has seen.
         long seenPosition = client.getHighestPosition();
         long maxOldPosition = seenPosition > 0 ? seenPosition : Long.MAX_VALUE;
+        CreateCut fallback = acceptsFormat1 ? new CreateCut(command.requestId(), command.marksVersion()) : null;
         return pieces.resolveSliceMap(slices)
-                .thenCompose(map -> submitCommand(command.requestId(), command).thenCompose(result -> {
+                .thenCompose(map -> submitCommand(command.requestId(), command, fallback).thenCompose(placed -> {
+                    long position = placed.result().position();
+                    boolean isApplied = placed.result().status() == Status.APPLIED;
                     // A worker may have seen later positions by the time that it joins the cut of another.
-                    boolean isNew =
-                            result.status() == Status.APPLIED || result.position() > maxOldPosition || slices != null;
-                    return command.formatVersion() == CutRoot.FORMAT_VERSION
-                            ? pieces.downloadCut(result.position(), isNew, map, slices, progressListener)
-                            : downloadManifestCut(result.position(), isNew, KnownParts.NONE);
+                    boolean isNew = isApplied || position > maxOldPosition || slices != null;
+                    if (placed.usedFallback() || command.formatVersion() != CutRoot.FORMAT_VERSION) {
+                        return downloadManifestCut(position, isNew, KnownParts.NONE);
+                    }
+                    // Before version 4, a repeated request is a duplicate whichever format it states.
+                    return acceptsFormat1 && !isApplied && !isNew
+                            ? downloadAnyFormat(position, null)
+                            : pieces.downloadCut(position, isNew, map, slices, progressListener)
+                                    .exceptionallyCompose(failure -> acceptsFormat1 && !isApplied && hasOtherFormat(failure)
+                                            ? downloadManifestCut(position, false, KnownParts.NONE)
+                                            : CompletableFuture.failedFuture(failure));
                 }));
     }
 
-    private CompletableFuture<Result> submitCommand(String requestId, Command command) {
+    /** Submits {@code fallback}, if any, when the cluster's version or an earlier request rules out {@code command}. */
+    private CompletableFuture<Placement> submitCommand(String requestId, Command command, @Nullable Command fallback) {
         RuthvenClient sender = command instanceof CreatePastCut ? client.getPastCutClient() : client;
-        return sender.submit(command).thenApply(result -> {
-            if (!result.isSuccess()) {
+        return sender.submit(command).thenCompose(result -> {
+            if (result.isSuccess()) {
+                return CompletableFuture.completedFuture(new Placement(result, false));
+            }
+            if (fallback == null || !FORMAT_REFUSALS.contains(result.reason())) {
                 throw createRefusal(requestId, result);
             }
-            return result;
+            return submitCommand(requestId, fallback, null).thenApply(placed -> new Placement(placed.result(), true));
         });
+    }
+
+    private static boolean hasOtherFormat(Throwable failure) {
+        return RequestFailedException.fromCause(failure).getCode() == ErrorCode.FAILED_PRECONDITION;
     }
 
     /** Downloads the retained cut at {@code position}, in the format that it has. */
@@ -217,8 +252,7 @@ public final class CutClient implements AutoCloseable {
             return (hasShards() ? format2 : format1)
                     .get()
                     .exceptionallyCompose(failure ->
-                            RequestFailedException.fromCause(failure).getCode() == ErrorCode.FAILED_PRECONDITION
-                                    ? (hasShards() ? format1 : format2).get()
+hasOtherFormat(failure) ? (hasShards() ? format1 : format2).get()
                                     : CompletableFuture.failedFuture(failure));
         });
     }

@@ -64,7 +64,7 @@ final class MaintenanceProbe {
                     .join()) {
                 durationsMs[index] = getElapsedMs(startNs);
                 sample.put("cut_rows", cut.getRowCount())
-                        .put("cut_kb", cut.getManifest().getFileLength() / 1000);
+                        .put("cut_kb", cut.getFileLength() / 1000);
             }
         }
         Arrays.sort(durationsMs);

@@ -110,7 +110,7 @@ public final class RuthvenTarget implements Target, AutoCloseable {
         Cut cut =
                 cutClient.createCut(UUID.randomUUID().toString(), MARKS_VERSION).join();
         return new DeliveredCut(
-                cut.getPosition(), cut.getRowCount(), cut.getManifest().getFileLength(), cut.getChecksum(), model -> {
+                cut.getPosition(), cut.getRowCount(), cut.getFileLength(), cut.getChecksum(), model -> {
                     try (cut) {
                         CutChecker.checkCut(cut, model, partition.count() > 1, client.getPlatform());
                     }

@@ -1,5 +1,7 @@
 package io.ruthven.simulator.cluster;
 
+import io.ruthven.protocol.cut.CutRoot;
+import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.client.Awaiter;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.HistoryToken;
@@ -208,7 +210,14 @@ public final class SimulatedClient {
                 answer -> checker.checkAccountList(requiredPosition, answer));
     }
 
+    /** Takes a cut of format 1, unless the cluster is sharded. */
     public CompletableFuture<Optional<Cut>> createCut(String requestId) {
+        int formatVersion = client.getConfig().getShards().isEmpty() ? CreateCut.FORMAT_VERSION : CutRoot.FORMAT_VERSION;
+        return trackNewCut(requestId, getAllSlices(), getCutClient().createCut(requestId, "", formatVersion));
+    }
+
+    /** Takes a cut of format 2, unless the active version lacks it. */
+    public CompletableFuture<Optional<Cut>> createDefaultCut(String requestId) {
         return trackNewCut(requestId, getAllSlices(), getCutClient().createCut(requestId, ""));
     }
 
@@ -224,7 +233,11 @@ public final class SimulatedClient {
     }
 
     public CompletableFuture<Optional<Cut>> createCutAt(String requestId, long position) {
-        return trackCut(requestId, getAllSlices(), 0, getCutClient().createCutAt(requestId, position));
+        return createCutAt(requestId, position, false);
+    }
+
+    public CompletableFuture<Optional<Cut>> createCutAt(String requestId, long position, boolean prefersFormat2) {
+        return trackCut(requestId, getAllSlices(), 0, getCutClient().createCutAt(requestId, position, prefersFormat2));
     }
 
     public CompletableFuture<Optional<Cut>> createCutAt(String requestId, Instant time) {

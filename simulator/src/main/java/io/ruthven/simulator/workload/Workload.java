@@ -161,6 +161,8 @@ public final class Workload {
         } else if (percentile < 92) {
             long lastPosition = cluster.getModel().getPosition();
             client.readHistory(random.nextLong(lastPosition) + 1, lastPosition);
+        } else if (percentile < 94) {
+            client.createDefaultCut(generator.createName("cut"));
         } else if (percentile < 95) {
             client.createCut(generator.createName("cut"));
         } else if (percentile < 97) {
@@ -284,7 +286,7 @@ public final class Workload {
             case 8, 9 ->
                 client.createCutAt(
                         generator.createName("past"),
-                        random.nextLong(cluster.getModel().getPosition()) + 1);
+                        random.nextLong(cluster.getModel().getPosition()) + 1, random.nextBoolean());
             default -> runEndOfDay(client);
         }
     }
