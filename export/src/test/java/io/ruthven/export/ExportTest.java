@@ -3,6 +3,8 @@ package io.ruthven.export;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ruthven.protocol.cut.RowSelection;
+import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.number.Decimals;
 import java.io.ByteArrayOutputStream;
@@ -120,6 +122,23 @@ class ExportTest {
         }
 
         assertBothExports(expectedLines);
+    }
+
+    @Test
+    void selectionLeavesOutWholePagesAndRowGroups() throws Exception {
+        Instrument stock = book.addStock("S", "1");
+        List<Integer> selectedIds = List.of(20_000, 20_001, 60_000, 150_000);
+        for (int id = 1; id <= 220_000; id++) {
+            book.addRow(book.addAccount(selectedIds.contains(id) ? "rare" : "usual"), stock, "1", "0");
+        }
+        Cut cut = book.renderCut();
+
+        try (OutputStream output = Files.newOutputStream(directory.resolve("selected.parquet"))) {
+            ParquetExporter.exportRows(cut, RowSelection.evaluateConditions(cut, List.of("desk=Rare")), output);
+        }
+
+        assertThat(queryWithDuckDb("SELECT account_id, desk, quantity FROM read_parquet(?)"))
+                .isEqualTo(selectedIds.stream().map(id -> id + ",rare,1").toList());
     }
 
     @Test

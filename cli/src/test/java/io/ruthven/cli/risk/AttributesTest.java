@@ -157,11 +157,11 @@ class AttributesTest {
         cluster.loadCsv("marks", "instrument_id,mark\n" + formatLines(0, 4, index -> (index + 1) + "," + BOOK.basePrices[DAY][index]), "--marks-version=close", "--exchange-rates=" + rates).assertExitStatus(0);
     }
 
-    /** With 10 scenarios, the value at risk at 90% is the worst loss, and the shortfall at 80% the mean of the worst two. */
+    /** With 10 scenarios, the value at risk at 90% is the second worst loss, and the shortfall at 80% the mean of the worst two. */
     private static void assertFigures(JsonNode figures, Predicate<Fill> filter) {
         double[] profits = BOOK.computeScenarios(filter, DAY);
         assertThat(new BigDecimal(figures.get("profit").asString())).isEqualByComparingTo(BOOK.computeProfit(filter, DAY));
-        assertThat(figures.get("var").asDouble()).isCloseTo(-profits[0], within(1e-6));
+        assertThat(figures.get("var").asDouble()).isCloseTo(-profits[1], within(1e-6));
         assertThat(figures.get("es").asDouble()).isCloseTo(-(profits[0] + profits[1]) / 2, within(1e-6));
     }
 
