@@ -2,6 +2,7 @@ package io.ruthven.client;
 
 import static io.ruthven.client.ClusterSessions.createHistory;
 
+import io.ruthven.protocol.cut.AttributeName;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.client.config.ShardAddress;
@@ -351,6 +352,11 @@ public final class RuthvenClient implements AutoCloseable {
     /** Returns the open trade dates, all sources and the logged settings. Not allowed for a gateway. */
     public CompletableFuture<Versioned<LedgerSummary>> getSummary() {
         return runQuery(Query.Table.SUMMARY, 0, bytes -> LedgerSummary.decode(new ByteReader(bytes)));
+    }
+
+    /** Requires state machine version 4. */
+    public CompletableFuture<Versioned<List<AttributeName>>> listAttributeNames() {
+        return readTable(Query.Table.ATTRIBUTE_NAMES, AttributeName::decode);
     }
 
     /** Returns which shard servers hold each slice, or {@link SliceMap#UNSHARDED}. */

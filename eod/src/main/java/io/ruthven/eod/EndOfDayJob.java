@@ -1,5 +1,7 @@
 package io.ruthven.eod;
 
+import io.ruthven.protocol.command.Feature;
+import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.client.RetirementClient;
 import io.ruthven.eod.DateCloser.Closing;
 import io.ruthven.eod.EndOfDayRequest.Option;
@@ -115,9 +117,15 @@ public final class EndOfDayJob {
                 tradeDate,
                 context.createRequestId(),
                 marksVersion,
-                CreateCut.FORMAT_VERSION,
+hasAttributes() ? CutRoot.FORMAT_VERSION : CreateCut.FORMAT_VERSION,
                 request.hasOption(Option.RESTATE),
                 confirmed));
+    }
+
+    /** An extract keeps format 1, which all of its readers know, unless that would omit attributes. */
+    private boolean hasAttributes() {
+        return Feature.ATTRIBUTES.isActiveIn(context.openHistory().findActiveVersion().orElse(0))
+                && !context.awaiter().await(context.client().listAttributeNames()).value().isEmpty();
     }
 
     private CutInfo pinCut(ClosingGuard guard, String marksVersion) {

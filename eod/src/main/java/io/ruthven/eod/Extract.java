@@ -1,5 +1,6 @@
 package io.ruthven.eod;
 
+import io.ruthven.protocol.cut.RowSelection;
 import io.ruthven.client.file.OutputFile;
 import io.ruthven.eod.history.HistoryCsv;
 import io.ruthven.export.CsvExporter;
@@ -173,7 +174,7 @@ public final class Extract {
                         && existing.getChecksum().equals(cut.getChecksum())
                 ? existing
                 : startRevision(context, cut, endOfDay);
-        writeExports(manifest, CUT_STEM, cut);
+        writeExports(manifest, CUT_STEM, cut, cut);
         SplitHistory splits = SplitSidecar.fetchSplits(context.client(), context.awaiter(), cut);
         if (splits.isKnown()) {
             writeFile(manifest, SPLITS_NAME, output -> splits.writeSidecar(cut, output));
@@ -192,7 +193,7 @@ public final class Extract {
                             context.startProgress("later-dated changes exported")));
             manifest.setLaterChangesName(LATER_CHANGES_NAME);
             Cut view = TradeDateView.computeView(cut, tradeDate, context);
-            writeExports(manifest, VIEW_STEM, view);
+            writeExports(manifest, VIEW_STEM, view, cut);
             if (splits.isKnown()) {
                 writeFile(
                         manifest,
@@ -344,10 +345,11 @@ public final class Extract {
         }
     }
 
-    private void writeExports(Manifest manifest, String stem, Cut cut) throws IOException {
+    /** A view has the accounts and instruments of {@code pinnedCut}, but not their attributes. */
+    private void writeExports(Manifest manifest, String stem, Cut cut, Cut pinnedCut) throws IOException {
         writeFile(manifest, stem + ".cut", cut::writeTo);
-        writeFile(manifest, stem + ".csv", output -> CsvExporter.exportCut(cut, output));
-        writeFile(manifest, stem + ".parquet", output -> ParquetExporter.exportCut(cut, output));
+        writeFile(manifest, stem + ".csv", output -> CsvExporter.exportRows(cut, pinnedCut, RowSelection.ALL, output));
+        writeFile(manifest, stem + ".parquet", output -> ParquetExporter.exportRows(cut, pinnedCut, RowSelection.ALL, output));
     }
 
     private void writeFile(Manifest manifest, String name, OutputFile.ContentWriter writer) throws IOException {

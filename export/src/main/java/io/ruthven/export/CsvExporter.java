@@ -49,13 +49,13 @@ public final class CsvExporter {
 
     /** Writes a header, {@link ExportColumn#EXPORTED} and the attributes, with text that a spreadsheet does not evaluate. */
     public static void exportCut(Cut cut, OutputStream output) throws IOException {
-        exportRows(cut, RowSelection.ALL, output);
+        exportRows(cut, cut, RowSelection.ALL, output);
     }
 
-    /** Does the same for the rows of {@code selection}. */
-    public static void exportRows(Cut cut, RowSelection selection, OutputStream output) throws IOException {
-        Valuation valuation = new Valuation(cut, selection);
-        List<ExportColumn> columns = ExportColumn.appendAttributes(ExportColumn.EXPORTED, cut);
+    /** Does the same for the rows of {@code selection}, with the attributes of {@code source}, which has the same accounts and instruments. */
+    public static void exportRows(Cut cut, Cut source, RowSelection selection, OutputStream output) throws IOException {
+        Valuation valuation = new Valuation(cut, source, selection);
+        List<ExportColumn> columns = ExportColumn.appendAttributes(ExportColumn.EXPORTED, source);
         String header =
                 columns.stream().map(ExportColumn::name).collect(Collectors.joining(",", "", "\n"));
         output.write(header.getBytes(StandardCharsets.UTF_8));

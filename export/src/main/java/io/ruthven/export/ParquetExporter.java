@@ -46,13 +46,13 @@ public final class ParquetExporter {
 
     /** Writes {@link ExportColumn#EXPORTED} and the attributes uncompressed, with types that hold every value. */
     public static void exportCut(Cut cut, OutputStream output) throws IOException {
-        exportRows(cut, RowSelection.ALL, output);
+        exportRows(cut, cut, RowSelection.ALL, output);
     }
 
-    /** Does the same for the rows of {@code selection}. */
-    public static void exportRows(Cut cut, RowSelection selection, OutputStream output) throws IOException {
-        Valuation valuation = new Valuation(cut, selection);
-        List<ExportColumn> columns = ExportColumn.appendAttributes(ExportColumn.EXPORTED, cut);
+    /** Does the same for the rows of {@code selection}, with the attributes of {@code source}, which has the same accounts and instruments. */
+    public static void exportRows(Cut cut, Cut source, RowSelection selection, OutputStream output) throws IOException {
+        Valuation valuation = new Valuation(cut, source, selection);
+        List<ExportColumn> columns = ExportColumn.appendAttributes(ExportColumn.EXPORTED, source);
         ParquetTypes types = ParquetTypes.scanRows(cut, valuation, columns);
         new ParquetExporter(columns, valuation, types, null)
                 .writeFile(cut, valuation, Map.of(), OrderedPipeline.getDefaultEncoderCount(), output);

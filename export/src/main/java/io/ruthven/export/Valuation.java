@@ -35,17 +35,17 @@ public final class Valuation {
     final RowSelection selection;
 
     public Valuation(Cut cut) {
-        this(cut, RowSelection.ALL);
+        this(cut, cut, RowSelection.ALL);
     }
 
-    /** Its {@link ValuedRow}s skip the rows that {@code selection} excludes. */
-    Valuation(Cut cut, RowSelection selection) {
+    /** Takes the accounts and instruments from {@code source}. Its {@link ValuedRow}s skip the rows that {@code selection} excludes. */
+    Valuation(Cut cut, Cut source, RowSelection selection) {
         this.selection = selection;
         ForkJoinTask<List<Mark>> decodedMarks =
                 ForkJoinTask.adapt(cut::decodeMarks).fork();
         ForkJoinTask<List<AccountEntry>> decodedAccounts =
-                ForkJoinTask.adapt(cut::decodeAccountEntries).fork();
-instrumentEntries = cut.decodeInstrumentEntries();
+                ForkJoinTask.adapt(source::decodeAccountEntries).fork();
+instrumentEntries = source.decodeInstrumentEntries();
 instruments = instrumentEntries.stream().map(InstrumentEntry::instrument).toList();
         int[] ids = new int[instruments.size()];
         quantityScales = new byte[ids.length];

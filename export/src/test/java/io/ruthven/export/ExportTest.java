@@ -134,7 +134,7 @@ class ExportTest {
         Cut cut = book.renderCut();
 
         try (OutputStream output = Files.newOutputStream(directory.resolve("selected.parquet"))) {
-            ParquetExporter.exportRows(cut, RowSelection.evaluateConditions(cut, List.of("desk=Rare")), output);
+            ParquetExporter.exportRows(cut, cut, RowSelection.evaluateConditions(cut, List.of("desk=Rare")), output);
         }
 
         assertThat(queryWithDuckDb("SELECT account_id, desk, quantity FROM read_parquet(?)"))

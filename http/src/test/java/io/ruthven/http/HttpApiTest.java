@@ -307,7 +307,7 @@ class HttpApiTest {
 
     @Test
     void setsAttributesThatTheNextCutHas() throws Exception {
-        Curl administrator = cluster.issueCredential(new Principal("attributes", Role.ADMIN));
+        Curl administrator = cluster.issueCredential(new Principal("attributes", Role.ADMINISTRATOR));
         String body = """
                 {"entries": [{"account_id": 1, "attributes": {"entity": "Ltd", "region": "EU"}},
                  {"account_id": 1, "attributes": {"region": null}}, {"instrument_id": 99, "attributes": {"sector": "x"}}]}""";

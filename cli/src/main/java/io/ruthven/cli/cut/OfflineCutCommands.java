@@ -102,8 +102,8 @@ private List<String> conditions = new ArrayList<>();
 RowSelection selection = RowSelection.evaluateConditions(cut, conditions);
             OutputFile.writeFile(outputFile, output -> {
                 switch (format) {
-                    case CSV -> CsvExporter.exportRows(cut, selection, output);
-                    case PARQUET -> ParquetExporter.exportRows(cut, selection, output);
+                    case CSV -> CsvExporter.exportRows(cut, cut, selection, output);
+                    case PARQUET -> ParquetExporter.exportRows(cut, cut, selection, output);
                 }
             });
             printResult(CutCommand.describeCut(cut).put("output", outputFile));

@@ -133,6 +133,24 @@ class AttributesTest {
     }
 
     @Test
+    void endOfDayExportsHaveTheAttributes(@TempDir Path extracts) throws IOException {
+        try (ClusterFixture cluster = ClusterFixture.start(Files.createTempDirectory(directory, "eod"), LocalClusterSettings.DEFAULT.withReplicaCount(1))) {
+            loadBook(cluster);
+            LocalDate date = FIRST_DATE.plusDays(DAY);
+            cluster.loadCsv("fills", "trade_date,source,fill_id,account_id,instrument_id,quantity,price\n" + date.plusDays(1) + ",1,later,30,2,1,1\n").assertExitStatus(0);
+
+            for (int run = 0; run < 2; run++) {
+                cluster.runJson("eod", "--trade-date", date, "--output-directory", extracts, "--confirm");
+            }
+
+            for (String name : List.of("positions.csv", "trade-date-positions.csv")) {
+                assertThat(Files.readAllLines(extracts.resolve(name))).anyMatch(line -> line.startsWith("3,2,") && line.endsWith(",Ltd,Banks"));
+            }
+            assertThat(CommandResult.runCommand("risk", "var", "--cut", extracts.resolve("positions.cut"), "--prices", pricesFile, "--window=10", "--group-by=sector").assertExitStatus(0).out()).contains("sector=Banks");
+        }
+    }
+
+    @Test
     void badFilesChangeNothing() {
         ClusterFixture cluster = CLUSTERS.get(0);
         String header = "account_id,name,legal_entity,sector\n777,new,Ltd,x\n";

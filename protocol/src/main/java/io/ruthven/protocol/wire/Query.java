@@ -53,7 +53,9 @@ public sealed interface Query {
         UNLISTED_ACTIONS,
         REMOVED_SPLITS,
         /** The position at which state machine version 1 ended. Requires version 3. */
-        VERSION_2_POSITION;
+        VERSION_2_POSITION,
+        /** Requires version 4. */
+        ATTRIBUTE_NAMES;
 
         private static final int TYPE = 2;
 
