@@ -65,7 +65,9 @@ class Accounts(NamedTuple):
     @classmethod
     def from_entries(cls, data: bytes, entry_count: int, *, attribute_names: Sequence[str] | None = None) -> Self:
         """Sorts the accounts, because those of several slices are interleaved."""
-        reader = _ColumnReader(data, entry_count, ["varint", "string", "string"], has_attributes=attribute_names is not None)
+        reader = _ColumnReader(
+            data, entry_count, ["varint", "string", "string"], has_attributes=attribute_names is not None
+        )
         ids, names, desks = reader.read_integers(), reader.read_strings(), reader.read_strings()
         order = np.argsort(ids, kind="stable")
         indices = wrap_values(pa.int64(), order)

@@ -37,9 +37,23 @@ class CutClientTest {
         List<DownloadProgress> reports = new CopyOnWriteArrayList<>();
         client.getCutClient().setProgressListener(reports::add);
 
-        try (Cut cut = client.getCutClient().createCut("progress", "").join()) {
+        try (Cut cut = client.getCutClient().createCut("progress", "", 1).join()) {
             int partCount = cut.getManifest().getPartCount();
             assertThat(reports).endsWith(new DownloadProgress(cut.getPosition(), partCount, partCount));
+        }
+    }
+
+    @Test
+    void newCutHasFormat2AndARepeatedRequestKeepsFormat1() {
+        List<DownloadProgress> reports = new CopyOnWriteArrayList<>();
+        client.getCutClient().setProgressListener(reports::add);
+        try (Cut cut = client.getCutClient().createCut("default", "").join()) {
+            assertThat(cut.getFormatVersion()).isEqualTo(2);
+            assertThat(reports).isNotEmpty();
+        }
+        try (Cut first = client.getCutClient().createCut("repeated", "", 1).join();
+                Cut repeated = client.getCutClient().createCut("repeated", "").join()) {
+            assertThat(repeated.getChecksum()).isEqualTo(first.getChecksum());
         }
     }
 
