@@ -53,7 +53,7 @@ def cuts(cluster: LocalCluster) -> dict[str, Cut]:
             for n in range(30_000)
         ]
         cluster.load_fills([*fills, "open,1,1,5,10", "flat,1,1,-5,11"])
-        ordinary = client.create_cut()
+        ordinary = client.create_cut(cut_format=1)
         cluster.load_csv("instruments", INSTRUMENT_HEADER, ["2,LARGE,1,0,0"])
         cluster.load_fills([f"large,1,2,{2**63 - 1},{2**62 + 1}"])
         return {"empty": empty, "ordinary": ordinary, "extreme": client.create_cut()}

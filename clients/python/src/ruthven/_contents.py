@@ -19,7 +19,6 @@ class Section(IntEnum):
     MARKS = 4
     EXCHANGE_RATES = 5
     ROWS = 6
-    ATTRIBUTE_NAMES = 8
 
 
 class Part(NamedTuple):
@@ -30,7 +29,7 @@ class Part(NamedTuple):
 class Contents(NamedTuple):
     """A verified file. ``header`` has the fields that both formats share, and ``row_count`` covers all slices.
 
-    Only format 2 has ``reference_hash``, and the ``summaries`` of ``slices``.
+    Only format 2 has ``reference_hash``, the parts of ``attribute_names``, and the ``summaries`` of ``slices``.
     """
 
     position: int
@@ -42,6 +41,7 @@ class Contents(NamedTuple):
     slice_count: int
     reference_hash: bytes = b""
     summaries: tuple[SliceSummary, ...] = ()
+    attribute_names: tuple[Part, ...] = ()
 
 
 def read_parts(reader: Reader, directory: memoryview, location: str) -> list[memoryview]:

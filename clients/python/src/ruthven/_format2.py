@@ -7,9 +7,9 @@ from ruthven._reader import Reader
 from ruthven.errors import CorruptCutError
 from ruthven.receipts import SliceSummary
 
-_HEADER, _INSTRUMENTS, _SPLITS, _ACCOUNTS = 7, 9, 10, 11
+_HEADER, _ATTRIBUTE_NAMES, _INSTRUMENTS, _SPLITS, _ACCOUNTS = 7, 8, 9, 10, 11
 _HEADER_CODES = (_HEADER, Section.SOURCES)
-_REFERENCE_CODES = (Section.ATTRIBUTE_NAMES, _INSTRUMENTS, Section.MARKS, Section.EXCHANGE_RATES, _SPLITS)
+_REFERENCE_CODES = (_ATTRIBUTE_NAMES, _INSTRUMENTS, Section.MARKS, Section.EXCHANGE_RATES, _SPLITS)
 _SLICE_CODES = (_ACCOUNTS, Section.ROWS)
 _CAPACITIES: dict[int, int] = {
     Section.SOURCES: 2_000,
@@ -43,7 +43,6 @@ def verify_file(data: memoryview, reader: Reader) -> Contents:
     reference = _read_piece(data, reader, reference_hash, _REFERENCE_CODES, "the reference piece")
     sections = {
         Section.SOURCES: header[Section.SOURCES],
-        Section.ATTRIBUTE_NAMES: reference[Section.ATTRIBUTE_NAMES],
         Section.INSTRUMENTS: reference[_INSTRUMENTS],
         Section.MARKS: reference[Section.MARKS],
         Section.EXCHANGE_RATES: reference[Section.EXCHANGE_RATES],
@@ -61,7 +60,16 @@ def verify_file(data: memoryview, reader: Reader) -> Contents:
     summaries = tuple(slice_entries[index][1] for index in slices)
     fields = header[_HEADER][0].entries
     return Contents(
-        position, row_count, root.hexdigest(), fields, sections, slices, slice_count, bytes(reference_hash), summaries
+        position,
+        row_count,
+        root.hexdigest(),
+        fields,
+        sections,
+        slices,
+        slice_count,
+        bytes(reference_hash),
+        summaries,
+        tuple(reference[_ATTRIBUTE_NAMES]),
     )
 
 

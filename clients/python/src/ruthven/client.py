@@ -98,14 +98,18 @@ class Client:
         at_position: int | None = None,
         at_time: datetime | None = None,
         slices: range | None = None,
+        cut_format: int | None = None,
     ) -> Cut:
         """Takes, downloads and verifies a cut. A repeated ``request_id`` returns the same cut.
 
         ``at_position``, or an ``at_time`` with a time zone, selects a past state with the marks that were live then.
         Workers that divide a cut use one ``request_id``, and each downloads its own ``slices``.
+        ``cut_format`` 1 asks an unsharded cluster for the format without attributes.
         """
         _format_slices(slices)
         body = {"request_id": request_id or str(uuid4()), "marks_version": marks_version or ""}
+        if cut_format is not None:
+            body["cut_format"] = str(cut_format)
         if at_position is not None:
             body["at_position"] = str(at_position)
         if at_time is not None:

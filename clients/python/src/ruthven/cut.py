@@ -1,7 +1,7 @@
 """A reader of cuts, in the formats of docs/cut-format.md and docs/cut-format-2.md."""
 
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from decimal import Decimal
 from functools import cached_property
 from pathlib import Path
@@ -12,7 +12,7 @@ import pyarrow as pa
 
 from ruthven import _format1, _format2
 from ruthven._columns import Accounts, Instruments, Marks, index_attributes
-from ruthven._contents import Section
+from ruthven._contents import Part, Section
 from ruthven._files import write_file
 from ruthven._reader import Reader
 from ruthven._rows import decode_rows
@@ -46,6 +46,7 @@ class Cut:
         self.position, self.row_count, self.checksum = contents.position, contents.row_count, contents.checksum
         self.slices, self.slice_count, self._sections = contents.slices, contents.slice_count, contents.sections
         self.reference_hash, self.summaries = contents.reference_hash, contents.summaries
+        self._attribute_name_parts = contents.attribute_names
         self.local_row_count = sum(part.entry_count for part in self._sections[Section.ROWS])
         header = Reader(contents.header)
         self.cluster_id = UUID(int=(header.read_unsigned(8) << 64) | header.read_unsigned(8))
@@ -92,7 +93,7 @@ class Cut:
 
     @cached_property
     def sources(self) -> list[Source]:
-        return self._decode_section(Section.SOURCES, Source.from_reader)
+        return _decode_entries(self._sections[Section.SOURCES], Source.from_reader)
 
     @cached_property
     def instruments(self) -> list[Instrument]:
@@ -121,7 +122,7 @@ class Cut:
 
     @cached_property
     def exchange_rates(self) -> list[ExchangeRate]:
-        return self._decode_section(Section.EXCHANGE_RATES, ExchangeRate.from_reader)
+        return _decode_entries(self._sections[Section.EXCHANGE_RATES], ExchangeRate.from_reader)
 
     def __repr__(self) -> str:
         return f"Cut(position={self.position}, row_count={self.row_count}, checksum={self.checksum!r})"
@@ -137,8 +138,8 @@ class Cut:
     def _decode_attribute_names(self, owner: int) -> list[str] | None:
         if self.format_version == 1:
             return None
-        entries = self._decode_section(
-            Section.ATTRIBUTE_NAMES,
+        entries = _decode_entries(
+            self._attribute_name_parts,
             lambda reader: (reader.read_unsigned(1), reader.read_unsigned(1), reader.read_string()),
         )
         return [name for entry_owner, _, name in entries if entry_owner == owner]
@@ -150,10 +151,11 @@ class Cut:
         parts = self._sections[section]
         return b"".join(part.entries for part in parts), sum(part.entry_count for part in parts)
 
-    def _decode_section(self, section: Section, read_entry: Callable[[Reader], _Entry]) -> list[_Entry]:
-        entries: list[_Entry] = []
-        for part in self._sections[section]:
-            reader = Reader(part.entries)
-            entries.extend(read_entry(reader) for _ in range(part.entry_count))
-            reader.require_end()
-        return entries
+
+def _decode_entries(parts: Iterable[Part], read_entry: Callable[[Reader], _Entry]) -> list[_Entry]:
+    entries: list[_Entry] = []
+    for part in parts:
+        reader = Reader(part.entries)
+        entries.extend(read_entry(reader) for _ in range(part.entry_count))
+        reader.require_end()
+    return entries

@@ -58,6 +58,7 @@ public final class Workload {
     private int nextLateAccountId = 1_000_000;
     private @Nullable EndOfDayOperator operator;
     private boolean running;
+    private boolean drawsCutFormats;
     private boolean sendsIrregularAmendments;
 
     /** Starts the clients and loads the reference data. */
@@ -100,6 +101,11 @@ public final class Workload {
         running = true;
         scheduleOperation(meanInterval.toNanos());
     }
+
+    /** Lets an unsharded cluster take new and past cuts in both formats, instead of only format 1. */
+    public void enableCutFormats() {
+ drawsCutFormats = true;
+}
 
     /** Stops sending, and waits until every call has completed. */
     public void stop() {
@@ -161,7 +167,7 @@ public final class Workload {
         } else if (percentile < 92) {
             long lastPosition = cluster.getModel().getPosition();
             client.readHistory(random.nextLong(lastPosition) + 1, lastPosition);
-        } else if (percentile < 94) {
+        } else if (percentile < 94 && drawsCutFormats) {
             client.createDefaultCut(generator.createName("cut"));
         } else if (percentile < 95) {
             client.createCut(generator.createName("cut"));
@@ -286,7 +292,7 @@ public final class Workload {
             case 8, 9 ->
                 client.createCutAt(
                         generator.createName("past"),
-                        random.nextLong(cluster.getModel().getPosition()) + 1, random.nextBoolean());
+                        random.nextLong(cluster.getModel().getPosition()) + 1, drawsCutFormats && random.nextBoolean());
             default -> runEndOfDay(client);
         }
     }
