@@ -2,7 +2,6 @@ package io.ruthven.client;
 
 import static io.ruthven.client.ClusterSessions.createHistory;
 
-import io.ruthven.protocol.cut.AttributeName;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.client.config.ShardAddress;
@@ -25,6 +24,7 @@ import io.ruthven.protocol.command.PendingAmendment;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.command.Split;
+import io.ruthven.protocol.cut.AttributeName;
 import io.ruthven.protocol.slice.SliceMap;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.IntakeStatus;

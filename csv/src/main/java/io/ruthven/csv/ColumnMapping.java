@@ -76,8 +76,8 @@ public record ColumnMapping(List<MappingRule> rules) {
     }
 
     public List<String> listAttributeNames() {
- return listRules(Kind.ATTRIBUTE).stream().map(MappingRule::meaning).toList();
-}
+        return listRules(Kind.ATTRIBUTE).stream().map(MappingRule::meaning).toList();
+    }
 
     List<MappingRule> listRules(Kind kind) {
         return rules.stream().filter(rule -> rule.kind() == kind).toList();

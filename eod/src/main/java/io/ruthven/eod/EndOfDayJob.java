@@ -1,7 +1,5 @@
 package io.ruthven.eod;
 
-import io.ruthven.protocol.command.Feature;
-import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.client.RetirementClient;
 import io.ruthven.eod.DateCloser.Closing;
 import io.ruthven.eod.EndOfDayRequest.Option;
@@ -10,6 +8,7 @@ import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.EndOfDay;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.LedgerSummary;
@@ -20,6 +19,7 @@ import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Retirement;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.history.HistoryFilter;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
@@ -117,15 +117,19 @@ public final class EndOfDayJob {
                 tradeDate,
                 context.createRequestId(),
                 marksVersion,
-hasAttributes() ? CutRoot.FORMAT_VERSION : CreateCut.FORMAT_VERSION,
+                hasAttributes() ? CutRoot.FORMAT_VERSION : CreateCut.FORMAT_VERSION,
                 request.hasOption(Option.RESTATE),
                 confirmed));
     }
 
     /** An extract keeps format 1, which all of its readers know, unless that would omit attributes. */
     private boolean hasAttributes() {
-        return Feature.ATTRIBUTES.isActiveIn(context.openHistory().findActiveVersion().orElse(0))
-                && !context.awaiter().await(context.client().listAttributeNames()).value().isEmpty();
+        return Feature.ATTRIBUTES.isActiveIn(
+                        context.openHistory().findActiveVersion().orElse(0))
+                && !context.awaiter()
+                        .await(context.client().listAttributeNames())
+                        .value()
+                        .isEmpty();
     }
 
     private CutInfo pinCut(ClosingGuard guard, String marksVersion) {

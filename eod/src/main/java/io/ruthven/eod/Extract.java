@@ -1,6 +1,5 @@
 package io.ruthven.eod;
 
-import io.ruthven.protocol.cut.RowSelection;
 import io.ruthven.client.file.OutputFile;
 import io.ruthven.eod.history.HistoryCsv;
 import io.ruthven.export.CsvExporter;
@@ -11,6 +10,7 @@ import io.ruthven.protocol.command.EndOfDay;
 import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutFile;
+import io.ruthven.protocol.cut.RowSelection;
 import io.ruthven.protocol.history.HistoryFilter;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
@@ -349,7 +349,10 @@ public final class Extract {
     private void writeExports(Manifest manifest, String stem, Cut cut, Cut pinnedCut) throws IOException {
         writeFile(manifest, stem + ".cut", cut::writeTo);
         writeFile(manifest, stem + ".csv", output -> CsvExporter.exportRows(cut, pinnedCut, RowSelection.ALL, output));
-        writeFile(manifest, stem + ".parquet", output -> ParquetExporter.exportRows(cut, pinnedCut, RowSelection.ALL, output));
+        writeFile(
+                manifest,
+                stem + ".parquet",
+                output -> ParquetExporter.exportRows(cut, pinnedCut, RowSelection.ALL, output));
     }
 
     private void writeFile(Manifest manifest, String name, OutputFile.ContentWriter writer) throws IOException {

@@ -1,6 +1,5 @@
 package io.ruthven.export;
 
-import io.ruthven.protocol.cut.RowSelection;
 import io.ruthven.csv.CsvOutput;
 import io.ruthven.export.ExportColumn.Amount;
 import io.ruthven.export.ExportColumn.InstrumentDecimal;
@@ -10,6 +9,7 @@ import io.ruthven.export.ExportColumn.RowDecimal;
 import io.ruthven.export.ExportColumn.Text;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.RowSelection;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -56,8 +56,7 @@ public final class CsvExporter {
     public static void exportRows(Cut cut, Cut source, RowSelection selection, OutputStream output) throws IOException {
         Valuation valuation = new Valuation(cut, source, selection);
         List<ExportColumn> columns = ExportColumn.appendAttributes(ExportColumn.EXPORTED, source);
-        String header =
-                columns.stream().map(ExportColumn::name).collect(Collectors.joining(",", "", "\n"));
+        String header = columns.stream().map(ExportColumn::name).collect(Collectors.joining(",", "", "\n"));
         output.write(header.getBytes(StandardCharsets.UTF_8));
         new CsvExporter(columns, valuation, CsvExporter::formatSpreadsheetText)
                 .writeRows(cut, valuation, OrderedPipeline.getDefaultEncoderCount(), output);
@@ -68,7 +67,10 @@ public final class CsvExporter {
      * Text is unchanged and always quoted, so that only a null is an empty field.
      */
     public static CsvExporter forSlices(Cut part) {
-        return new CsvExporter(ExportColumn.appendAttributes(ExportColumn.PUBLISHED, part), new Valuation(part), CsvExporter::quoteText);
+        return new CsvExporter(
+                ExportColumn.appendAttributes(ExportColumn.PUBLISHED, part),
+                new Valuation(part),
+                CsvExporter::quoteText);
     }
 
     /** Writes the rows of {@code slice}, without a header. */

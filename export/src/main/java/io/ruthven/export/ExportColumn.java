@@ -1,10 +1,10 @@
 package io.ruthven.export;
 
+import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.AttributeOwner;
+import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.AttributeName;
 import io.ruthven.protocol.cut.Cut;
-import io.ruthven.protocol.command.Account;
-import io.ruthven.protocol.command.Instrument;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -32,7 +32,9 @@ public sealed interface ExportColumn {
 
     /** Returns {@code columns}, followed by one for each attribute of {@code cut}. */
     static List<ExportColumn> appendAttributes(List<ExportColumn> columns, Cut cut) {
-        return Stream.concat(columns.stream(), cut.decodeAttributeNames().stream().map(Text::ofAttribute)).toList();
+        return Stream.concat(
+                        columns.stream(), cut.decodeAttributeNames().stream().map(Text::ofAttribute))
+                .toList();
     }
 
     String name();
@@ -76,7 +78,10 @@ public sealed interface ExportColumn {
 
         static Text ofAttribute(AttributeName attribute) {
             Owner owner = attribute.kind() == AttributeOwner.ACCOUNT ? Owner.ACCOUNT : Owner.INSTRUMENT;
-            return new Text(attribute.name(), owner, (valuation, index) -> valuation.getAttributes(owner, index).getValue(attribute.index()));
+            return new Text(
+                    attribute.name(),
+                    owner,
+                    (valuation, index) -> valuation.getAttributes(owner, index).getValue(attribute.index()));
         }
 
         static Text ofInstrument(String name, Function<Instrument, String> field) {

@@ -1,6 +1,5 @@
 package io.ruthven.export;
 
-import io.ruthven.protocol.cut.RowSelection;
 import io.ruthven.export.DictionaryEncoder.Values;
 import io.ruthven.export.ExportColumn.Amount;
 import io.ruthven.export.ExportColumn.InstrumentDecimal;
@@ -9,6 +8,7 @@ import io.ruthven.export.ExportColumn.Owner;
 import io.ruthven.export.ExportColumn.RowDecimal;
 import io.ruthven.export.ExportColumn.Text;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.RowSelection;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -65,7 +65,7 @@ public final class ParquetExporter {
     public static ParquetExporter forSlices(Cut part, PageCodec codec, boolean usesTextDecimals) {
         Valuation valuation = new Valuation(part);
         return new ParquetExporter(
-ExportColumn.appendAttributes(ExportColumn.PUBLISHED, part),
+                ExportColumn.appendAttributes(ExportColumn.PUBLISHED, part),
                 valuation,
                 ParquetTypes.deriveFromInstruments(valuation, usesTextDecimals),
                 codec);
@@ -185,20 +185,20 @@ ExportColumn.appendAttributes(ExportColumn.PUBLISHED, part),
             for (int chunkIndex = groupIndex * CHUNKS_PER_ROW_GROUP; chunkIndex < endIndex; chunkIndex++) {
                 int chunkRowCount = valued.forEachRow(table.cut, chunkIndex, this::encodeRow);
                 if (chunkRowCount > 0) {
-encoders.forEach(encoder -> encoder.finishDataPage(chunkRowCount));
-}
+                    encoders.forEach(encoder -> encoder.finishDataPage(chunkRowCount));
+                }
                 rowCount += chunkRowCount;
             }
-if (rowCount > 0) {
-            encoders.forEach(ColumnEncoder::finishRowGroup);
-}
+            if (rowCount > 0) {
+                encoders.forEach(ColumnEncoder::finishRowGroup);
+            }
         }
 
         @Override
         public void writeBlock() throws IOException {
             if (rowCount > 0) {
-table.writer.writeRowGroup(rowCount, encoders);
-}
+                table.writer.writeRowGroup(rowCount, encoders);
+            }
         }
 
         private ColumnEncoder createEncoder(ExportColumn column) {

@@ -1,16 +1,16 @@
 package io.ruthven.export;
 
-import io.ruthven.protocol.command.Attributes;
-import io.ruthven.protocol.cut.RowSelection;
-import io.ruthven.protocol.cut.InstrumentEntry;
-import io.ruthven.protocol.cut.AccountEntry;
 import io.ruthven.export.ExportColumn.Owner;
 import io.ruthven.export.ExportColumn.Term;
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Attributes;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Mark;
+import io.ruthven.protocol.cut.AccountEntry;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.IdIndex;
+import io.ruthven.protocol.cut.InstrumentEntry;
+import io.ruthven.protocol.cut.RowSelection;
 import io.ruthven.protocol.slice.SliceRange;
 import java.util.List;
 import java.util.concurrent.ForkJoinTask;
@@ -45,8 +45,9 @@ public final class Valuation {
                 ForkJoinTask.adapt(cut::decodeMarks).fork();
         ForkJoinTask<List<AccountEntry>> decodedAccounts =
                 ForkJoinTask.adapt(source::decodeAccountEntries).fork();
-instrumentEntries = source.decodeInstrumentEntries();
-instruments = instrumentEntries.stream().map(InstrumentEntry::instrument).toList();
+        instrumentEntries = source.decodeInstrumentEntries();
+        instruments =
+                instrumentEntries.stream().map(InstrumentEntry::instrument).toList();
         int[] ids = new int[instruments.size()];
         quantityScales = new byte[ids.length];
         cashScales = new byte[ids.length];
@@ -62,17 +63,17 @@ instruments = instrumentEntries.stream().map(InstrumentEntry::instrument).toList
         marks = new DecimalArray(ids.length);
         unitValues = new DecimalArray(ids.length);
         decodedMarks.join().forEach(this::addMark);
-accountEntries = decodedAccounts.join();
-accounts = accountEntries.stream().map(AccountEntry::account).toList();
+        accountEntries = decodedAccounts.join();
+        accounts = accountEntries.stream().map(AccountEntry::account).toList();
         accountIndexes = indexAccounts(accounts);
         slices = cut.getSlices();
     }
 
     private Valuation(Valuation shared, Cut part) {
-selection = RowSelection.ALL;
-accountEntries = part.decodeAccountEntries();
-accounts = accountEntries.stream().map(AccountEntry::account).toList();
-instrumentEntries = shared.instrumentEntries;
+        selection = RowSelection.ALL;
+        accountEntries = part.decodeAccountEntries();
+        accounts = accountEntries.stream().map(AccountEntry::account).toList();
+        instrumentEntries = shared.instrumentEntries;
         accountIndexes = indexAccounts(accounts);
         slices = part.getSlices();
         instruments = shared.instruments;
@@ -100,7 +101,9 @@ instrumentEntries = shared.instrumentEntries;
     }
 
     Attributes getAttributes(Owner owner, int index) {
-        return owner == Owner.ACCOUNT ? accountEntries.get(index).attributes() : instrumentEntries.get(index).attributes();
+        return owner == Owner.ACCOUNT
+                ? accountEntries.get(index).attributes()
+                : instrumentEntries.get(index).attributes();
     }
 
     DecimalArray getTerms(Term term) {

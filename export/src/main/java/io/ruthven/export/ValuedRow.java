@@ -31,16 +31,17 @@ final class ValuedRow {
         for (int index = 0; index < rows.getRowCount(); index++) {
             instrumentIndexes[index] = valuation.getInstrumentIndex(rows.getInstrumentId(index));
         }
-int selectedCount = 0;
+        int selectedCount = 0;
         for (row = 0; row < rows.getRowCount(); row++) {
             if (row == 0 || rows.getAccountId(row) != rows.getAccountId(row - 1)) {
                 accountIndex = valuation.getAccountIndex(rows.getAccountId(row));
             }
-if (valuation.selection.includesAccount(accountIndex) && valuation.selection.includesInstrument(instrumentIndexes[row])) {
-            valueRow(instrumentIndexes[row]);
-            action.run();
-            selectedCount++;
-}
+            if (valuation.selection.includesAccount(accountIndex)
+                    && valuation.selection.includesInstrument(instrumentIndexes[row])) {
+                valueRow(instrumentIndexes[row]);
+                action.run();
+                selectedCount++;
+            }
         }
         return selectedCount;
     }

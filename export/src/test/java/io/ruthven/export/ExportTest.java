@@ -3,9 +3,9 @@ package io.ruthven.export;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.ruthven.protocol.cut.RowSelection;
-import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.RowSelection;
 import io.ruthven.protocol.number.Decimals;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

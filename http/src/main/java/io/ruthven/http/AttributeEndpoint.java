@@ -1,7 +1,6 @@
 package io.ruthven.http;
 
 import io.ruthven.csv.CsvField;
-import io.ruthven.protocol.wire.ClientSequence;
 import io.ruthven.csv.json.JsonFields;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
@@ -10,6 +9,7 @@ import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.InvalidCommandException;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SetAttributes;
+import io.ruthven.protocol.wire.ClientSequence;
 import io.ruthven.protocol.wire.Response;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -40,7 +40,10 @@ final class AttributeEndpoint {
             results.add(new FillEndpoint.ResultBody(Result.decode(decided)));
         }
         call.sendJson(new FillEndpoint.ResultsBody(
-                call.getClusterId(), response.watermark().position(), response.watermark().term(), results));
+                call.getClusterId(),
+                response.watermark().position(),
+                response.watermark().term(),
+                results));
     }
 
     private static SetAttributes parseEntry(JsonFields entry) {
@@ -51,7 +54,8 @@ final class AttributeEndpoint {
                 .orElseThrow(() -> entry.createError("field account_id or instrument_id is required"));
         Map<String, String> values = new HashMap<>();
         entry.getTextsByName("attributes")
-                .forEach((name, value) -> values.put(name, CsvField.normalizeText(value).strip()));
+                .forEach((name, value) ->
+                        values.put(name, CsvField.normalizeText(value).strip()));
         try {
             return SetAttributes.of(
                     isAccount ? AttributeOwner.ACCOUNT : AttributeOwner.INSTRUMENT, Integer.parseInt(id), values);

@@ -1,6 +1,5 @@
 package io.ruthven.http;
 
-import io.ruthven.protocol.command.Feature;
 import io.ruthven.client.HistoryToken;
 import io.ruthven.csv.json.JsonFields;
 import io.ruthven.protocol.ByteReader;
@@ -12,6 +11,7 @@ import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.CreatePastCut;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.CutPage;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.cut.CutManifest;
 import io.ruthven.protocol.cut.CutRoot;
@@ -76,8 +76,8 @@ final class CutEndpoints {
 
     static void createCut(ApiCall call) throws IOException {
         call.requireCategory(CommandType.Category.CUT);
-        JsonFields body =
-                call.readBody(Set.of("request_id", "marks_version", "at_position", "at_time", "cut_format"), MAX_BODY_BYTES);
+        JsonFields body = call.readBody(
+                Set.of("request_id", "marks_version", "at_position", "at_time", "cut_format"), MAX_BODY_BYTES);
         String requestId =
                 body.findText("request_id").orElseGet(() -> UUID.randomUUID().toString());
         Command command = createCommand(call, body, requestId);
@@ -119,7 +119,9 @@ final class CutEndpoints {
             throw body.createError("at_position, at_time and marks_version exclude each other");
         }
         boolean isFormat2 = switch (body.findText("cut_format").orElse("")) {
-            case "" -> call.getRelay().isSharded() || Feature.CUT_FORMAT_2.isActiveIn(call.getStatus().stateMachineVersion());
+            case "" ->
+                call.getRelay().isSharded()
+                        || Feature.CUT_FORMAT_2.isActiveIn(call.getStatus().stateMachineVersion());
             case "1" -> false;
             case "2" -> true;
             default -> throw body.createError("cut_format must be 1 or 2");
@@ -128,7 +130,8 @@ final class CutEndpoints {
             if (time.isPresent()) {
                 return new CreatePastCut(
                         requestId,
-                        findPosition(call, EpochMicros.parseTime(time.get()).toInstant()), isFormat2);
+                        findPosition(call, EpochMicros.parseTime(time.get()).toInstant()),
+                        isFormat2);
             }
             return position.isPresent()
                     ? new CreatePastCut(requestId, Long.parseLong(position.get()), isFormat2)

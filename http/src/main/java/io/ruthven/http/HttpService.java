@@ -77,7 +77,7 @@ public final class HttpService implements AutoCloseable {
                         "min_term")
                 .addRoute(
                         "GET", "/v1/cuts", CutEndpoints::listCuts, "limit", "max_position", "min_position", "min_term")
-.addRoute("POST", "/v1/attributes", AttributeEndpoint::setAttributes, "min_position", "min_term")
+                .addRoute("POST", "/v1/attributes", AttributeEndpoint::setAttributes, "min_position", "min_term")
                 .addRoute("POST", "/v1/cuts", CutEndpoints::createCut, "min_position", "min_term")
                 .addRoute("POST", "/v1/snapshots", SnapshotEndpoint::createSnapshot, "min_position", "min_term")
                 .addRoute("GET", "/v1/cuts/{position}", cuts::downloadCut, "slices", "min_position", "min_term");

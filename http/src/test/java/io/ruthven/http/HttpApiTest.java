@@ -3,9 +3,9 @@ package io.ruthven.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.ruthven.protocol.command.Attributes;
 import io.ruthven.client.NameResolver;
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Attributes;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutFile;
@@ -289,8 +289,7 @@ class HttpApiTest {
     void downloadsVerifiableCutFromEveryReplica() throws Exception {
         String request = "{\"request_id\": \"r\", \"cut_format\": 1}";
         JsonNode created = reader.postJson(1, "/v1/cuts", request).getJson();
-        assertThat(reader.postJson(2, "/v1/cuts", request).getJson())
-                .isEqualTo(created);
+        assertThat(reader.postJson(2, "/v1/cuts", request).getJson()).isEqualTo(created);
         for (int id = 1; id <= 3; id++) {
             Path file = directory.resolve(id + ".cut");
             assertThat(reader.sendRequest(id, "/v1/cuts/" + created.get("position"), "-o", file.toString())
@@ -312,17 +311,21 @@ class HttpApiTest {
                 {"entries": [{"account_id": 1, "attributes": {"entity": "Ltd", "region": "EU"}},
                  {"account_id": 1, "attributes": {"region": null}}, {"instrument_id": 99, "attributes": {"sector": "x"}}]}""";
         reader.postJson(1, "/v1/attributes", body).assertError(403, "forbidden");
-        administrator.postJson(1, "/v1/attributes", body.replace("sector", "symbol")).assertError(400, "entries[2]");
+        administrator
+                .postJson(1, "/v1/attributes", body.replace("sector", "symbol"))
+                .assertError(400, "entries[2]");
         administrator.postJson(1, "/v1/attributes", body.replace("null", "7")).assertError(400, "must be a string");
 
-        JsonNode answer = administrator.postJson(findFollower(), "/v1/attributes", body).getJson();
+        JsonNode answer =
+                administrator.postJson(findFollower(), "/v1/attributes", body).getJson();
 
         assertThat(answer.findValuesAsString("reason")).containsExactly("", "", "unknown_instrument");
         Path file = directory.resolve("attributes.cut");
         JsonNode created = reader.postJson(1, "/v1/cuts", "{}").getJson();
         reader.sendRequest(2, "/v1/cuts/" + created.get("position"), "-o", file.toString());
         try (Cut cut = CutFile.readCut(file)) {
-            assertThat(cut.decodeAccountEntries().get(0).attributes().entries()).containsExactly(new Attributes.Entry(0, "Ltd"));
+            assertThat(cut.decodeAccountEntries().get(0).attributes().entries())
+                    .containsExactly(new Attributes.Entry(0, "Ltd"));
         }
     }
 

@@ -90,7 +90,7 @@ public final class Simulation {
         }
         cluster.bootstrap();
         Workload workload = new Workload(cluster);
-workload.enableCutFormats();
+        workload.enableCutFormats();
         workload.enableIrregularAmendments();
         if (operator != null) {
             workload.setOperator(operator);

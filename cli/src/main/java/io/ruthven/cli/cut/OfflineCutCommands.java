@@ -1,7 +1,5 @@
 package io.ruthven.cli.cut;
 
-import java.util.ArrayList;
-import io.ruthven.protocol.cut.RowSelection;
 import io.ruthven.cli.framework.BaseCommand;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
@@ -12,10 +10,12 @@ import io.ruthven.export.ParquetExporter;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutFile;
+import io.ruthven.protocol.cut.RowSelection;
 import io.ruthven.protocol.cut.SliceCoverage;
 import io.ruthven.protocol.slice.SliceRange;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -93,13 +93,17 @@ final class OfflineCutCommands {
         @Option(names = "--slices", paramLabel = "A-B", description = "Write only the rows of these slices.")
         private @Nullable SliceRange slices;
 
-@Option(names = "--where", paramLabel = "NAME=VALUE", description = "Only the rows with this attribute, desk, currency or symbol. Values of one name are alternatives.")
-private List<String> conditions = new ArrayList<>();
+        @Option(
+                names = "--where",
+                paramLabel = "NAME=VALUE",
+                description =
+                        "Only the rows with this attribute, desk, currency or symbol. Values of one name are alternatives.")
+        private List<String> conditions = new ArrayList<>();
 
         @Override
         protected ExitStatus runCommand() throws IOException {
             Cut cut = CutCommand.readCut(cutFile, slices);
-RowSelection selection = RowSelection.evaluateConditions(cut, conditions);
+            RowSelection selection = RowSelection.evaluateConditions(cut, conditions);
             OutputFile.writeFile(outputFile, output -> {
                 switch (format) {
                     case CSV -> CsvExporter.exportRows(cut, cut, selection, output);

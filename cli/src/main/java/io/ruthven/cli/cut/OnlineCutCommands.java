@@ -1,8 +1,7 @@
 package io.ruthven.cli.cut;
 
-import io.ruthven.cli.framework.CommandFailedException;
-import java.util.Objects;
 import io.ruthven.cli.framework.ClientCommand;
+import io.ruthven.cli.framework.CommandFailedException;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.UsageException;
@@ -28,6 +27,7 @@ import java.time.OffsetDateTime;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -105,13 +105,17 @@ final class OnlineCutCommands {
             String id = requestId == null ? UUID.randomUUID().toString() : requestId;
             if (time != null || position != null) {
                 boolean prefersFormat2 = formatVersion == null || formatVersion == CutRoot.FORMAT_VERSION;
-                return (time != null ? cuts.createCutAt(id, time.toInstant(), prefersFormat2) : cuts.createCutAt(id, Objects.requireNonNull(position), prefersFormat2))
+                return (time != null
+                                ? cuts.createCutAt(id, time.toInstant(), prefersFormat2)
+                                : cuts.createCutAt(id, Objects.requireNonNull(position), prefersFormat2))
                         .thenApply(this::requireStatedFormat);
             }
             if (slices != null) {
                 return cuts.createCut(id, marksVersion, slices);
             }
-            return formatVersion == null ? cuts.createCut(id, marksVersion) : cuts.createCut(id, marksVersion, formatVersion);
+            return formatVersion == null
+                    ? cuts.createCut(id, marksVersion)
+                    : cuts.createCut(id, marksVersion, formatVersion);
         }
 
         private Cut requireStatedFormat(Cut cut) {
@@ -119,7 +123,8 @@ final class OnlineCutCommands {
                 return cut;
             }
             try (cut) {
-                throw new CommandFailedException("position " + cut.getPosition() + " has only format " + cut.getFormatVersion() + "; omit --cut-format");
+                throw new CommandFailedException("position " + cut.getPosition() + " has only format "
+                        + cut.getFormatVersion() + "; omit --cut-format");
             }
         }
 

@@ -1,9 +1,9 @@
 package io.ruthven.cli.framework;
 
-import io.ruthven.protocol.cut.InvalidSelectionException;
 import io.ruthven.client.config.ConfigException;
 import io.ruthven.csv.CsvException;
 import io.ruthven.protocol.command.InvalidCommandException;
+import io.ruthven.protocol.cut.InvalidSelectionException;
 import java.io.FileNotFoundException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -72,7 +72,7 @@ public final class ErrorReporter implements IParameterExceptionHandler, IExecuti
         Throwable cause = unwrapCause(failure);
         boolean isUsageError = cause instanceof UsageException
                 || cause instanceof CsvException
-|| cause instanceof InvalidSelectionException
+                || cause instanceof InvalidSelectionException
                 || cause instanceof ConfigException
                 || cause instanceof InvalidCommandException
                 || cause instanceof FileNotFoundException

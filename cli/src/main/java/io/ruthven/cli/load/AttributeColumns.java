@@ -7,6 +7,7 @@ import io.ruthven.client.load.AttributeLoader;
 import io.ruthven.client.load.LoadTotals;
 import io.ruthven.csv.ColumnMapping;
 import io.ruthven.csv.CsvColumn;
+import io.ruthven.csv.CsvException;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
 import io.ruthven.csv.KeyedRows;
@@ -19,7 +20,6 @@ import io.ruthven.protocol.command.InvalidCommandException;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SetAttributes;
 import io.ruthven.protocol.command.Status;
-import io.ruthven.csv.CsvException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -150,7 +150,8 @@ final class AttributeColumns implements Closeable {
 
         @Override
         public void encodeValue(Command command, ByteWriter record) {
-            Map<String, String> values = ((SetAttributes) command).listTargets().get(0).valuesByName();
+            Map<String, String> values =
+                    ((SetAttributes) command).listTargets().get(0).valuesByName();
             for (int index = 0; index < names.size(); index++) {
                 String value = values.get(names.get(index));
                 if (value != null) {

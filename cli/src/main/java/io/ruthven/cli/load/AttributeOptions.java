@@ -9,6 +9,7 @@ final class AttributeOptions {
     @Option(
             names = "--attribute",
             paramLabel = "NAME",
-            description = "Load this column as an attribute. An empty cell keeps its value, and --value NAME= removes it.")
+            description =
+                    "Load this column as an attribute. An empty cell keeps its value, and --value NAME= removes it.")
     List<String> names = new ArrayList<>();
 }

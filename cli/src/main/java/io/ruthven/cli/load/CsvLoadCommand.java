@@ -1,17 +1,15 @@
 package io.ruthven.cli.load;
 
-import io.ruthven.cli.framework.JsonObject;
-import io.ruthven.client.load.LoadTotals;
-import java.util.function.IntConsumer;
-import io.ruthven.protocol.command.AttributeOwner;
 import io.ruthven.cli.framework.BaseCommand;
 import io.ruthven.cli.framework.ClientOptions;
 import io.ruthven.cli.framework.CsvFormatOptions;
 import io.ruthven.cli.framework.ExitStatus;
+import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.UsageException;
 import io.ruthven.cli.query.ClusterReferences;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.file.OutputFile;
+import io.ruthven.client.load.LoadTotals;
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
@@ -21,6 +19,7 @@ import io.ruthven.csv.booking.FieldResolver;
 import io.ruthven.csv.booking.InstrumentUnits;
 import io.ruthven.csv.booking.ReferenceIndex;
 import io.ruthven.csv.booking.SynonymCheck;
+import io.ruthven.protocol.command.AttributeOwner;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.wire.RequestFailedException;
@@ -32,6 +31,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntConsumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +88,8 @@ abstract class CsvLoadCommand extends BaseCommand {
 
     /** Makes {@link #createAttributeReader} collect the attributes that {@code options} and the mapping name. */
     final void openAttributes(AttributeOwner owner, AttributeOptions options) {
-        List<String> names = AttributeColumns.listNames(options.names, formatOptions.toCsvOptions().mapping());
+        List<String> names = AttributeColumns.listNames(
+                options.names, formatOptions.toCsvOptions().mapping());
         attributes = names.isEmpty() ? null : new AttributeColumns(owner, names, file);
     }
 
@@ -119,9 +120,9 @@ abstract class CsvLoadCommand extends BaseCommand {
             return loadFile(clients);
         } finally {
             clients.forEach(RuthvenClient::close);
-if (attributes != null) {
- attributes.close();
-}
+            if (attributes != null) {
+                attributes.close();
+            }
         }
     }
 
@@ -201,10 +202,10 @@ if (attributes != null) {
 
     /** Reads new segments, which have none of the checks that need reference data. */
     final ExitStatus reportRowsAsUnknown(List<RuthvenClient> clients, List<CsvInput> inputs) throws IOException {
-if (attributes != null) {
- attributes.close();
- attributes = null;
-}
+        if (attributes != null) {
+            attributes.close();
+            attributes = null;
+        }
         AtomicReference<String> fileName = new AtomicReference<>();
         return reportRows(clients, lineNumber -> fileName.get() + ", line " + lineNumber, report -> {
             for (CsvInput input : inputs) {
@@ -256,15 +257,15 @@ if (attributes != null) {
 
     final ExitStatus reportRows(List<RuthvenClient> clients, LongFunction<String> locator, ResultProducer producer)
             throws IOException {
-AttributeColumns columns = attributes;
+        AttributeColumns columns = attributes;
         try (OutputFile results = resultsFile == null ? null : new OutputFile(resultsFile)) {
             LoadReport report;
             try (OutputStream output = results == null ? null : results.openStream()) {
                 report = new LoadReport(locator, this::printMessage, startProgress("rows loaded"), output);
-if (columns != null) {
- columns.defineNames(clients.get(0));
- report.trackFailedLines();
-}
+                if (columns != null) {
+                    columns.defineNames(clients.get(0));
+                    report.trackFailedLines();
+                }
                 producer.produceResults(report);
             }
             if (results != null) {
@@ -278,7 +279,8 @@ if (columns != null) {
         }
     }
 
-    private boolean submitAttributes(AttributeColumns columns, RuthvenClient client, LoadReport report, JsonObject json) {
+    private boolean submitAttributes(
+            AttributeColumns columns, RuthvenClient client, LoadReport report, JsonObject json) {
         LoadTotals totals = columns.submitValues(client, lineNumber -> isDefinitionLoaded(report, lineNumber));
         json.put("attributes_applied", totals.appliedRowCount()).put("attributes_failed", totals.failedRowCount());
         if (totals.firstFailure() != null) {

@@ -1,23 +1,23 @@
 package io.ruthven.cli.load;
 
-import io.ruthven.protocol.command.SetAttributes;
-import io.ruthven.protocol.command.Attributes;
-import io.ruthven.protocol.command.AttributeOwner;
-import io.ruthven.protocol.cut.AccountEntry;
-import io.ruthven.protocol.cut.InstrumentEntry;
-import io.ruthven.protocol.cut.AttributeName;
 import io.ruthven.cli.framework.CommandFailedException;
 import io.ruthven.cli.framework.UsageException;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.AttributeOwner;
+import io.ruthven.protocol.command.Attributes;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.SetAttributes;
 import io.ruthven.protocol.command.UpdateAccount;
 import io.ruthven.protocol.command.UpdateInstrument;
+import io.ruthven.protocol.cut.AccountEntry;
+import io.ruthven.protocol.cut.AttributeName;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.InstrumentEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -86,9 +86,11 @@ final class CutReferenceData {
         return commands;
     }
 
-    private static void addAttributes(List<Command> commands, List<AttributeName> names, AttributeOwner owner, int id, Attributes attributes) {
+    private static void addAttributes(
+            List<Command> commands, List<AttributeName> names, AttributeOwner owner, int id, Attributes attributes) {
         Map<String, String> values = names.stream()
-                .filter(name -> name.kind() == owner && !attributes.getValue(name.index()).isEmpty())
+                .filter(name -> name.kind() == owner
+                        && !attributes.getValue(name.index()).isEmpty())
                 .collect(Collectors.toMap(AttributeName::name, name -> attributes.getValue(name.index())));
         if (!values.isEmpty()) {
             commands.add(SetAttributes.of(owner, id, values));

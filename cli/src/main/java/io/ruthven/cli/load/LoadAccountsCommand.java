@@ -1,8 +1,5 @@
 package io.ruthven.cli.load;
 
-import java.util.function.IntConsumer;
-import io.ruthven.protocol.command.AttributeOwner;
-import picocli.CommandLine.Mixin;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.read.ReadStream;
@@ -12,6 +9,7 @@ import io.ruthven.csv.CsvInput;
 import io.ruthven.csv.KeyedRows;
 import io.ruthven.csv.booking.FieldResolver;
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.AttributeOwner;
 import io.ruthven.protocol.command.UpdateAccount;
 import java.io.IOException;
 import java.util.HashMap;
@@ -19,8 +17,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 
 /** {@code ruthven load accounts}. */
 @Command(
@@ -48,7 +48,7 @@ final class LoadAccountsCommand extends SortedLoadCommand {
 
     @Override
     ExitStatus loadFile(List<RuthvenClient> clients) throws IOException {
-openAttributes(AttributeOwner.ACCOUNT, attributeOptions);
+        openAttributes(AttributeOwner.ACCOUNT, attributeOptions);
         RuthvenClient client = clients.get(0);
         try (ReadStream<Account> accounts = client.openAccounts().join()) {
             canUpdateFields = ReferenceDataCommands.canUpdateFields(client);
@@ -98,7 +98,7 @@ openAttributes(AttributeOwner.ACCOUNT, attributeOptions);
         DeskNames desks = new DeskNames(currentDesks, isRereading() ? message -> {} : this::printMessage);
         Map<UpdateAccount.Field, CsvField> fields =
                 Map.of(UpdateAccount.Field.NAME, name, UpdateAccount.Field.DESK, desk);
-IntConsumer attributeReader = createAttributeReader(input);
+        IntConsumer attributeReader = createAttributeReader(input);
         return () -> {
             int accountId = id.getInt(1, Integer.MAX_VALUE);
             Account current = findCurrentAccount(accountId);
@@ -109,7 +109,7 @@ IntConsumer attributeReader = createAttributeReader(input);
                     DefinitionFields.mergeField(
                             desk, current, currentAccounts.values(), Account::desk, desks::parseDesk));
             checkRepeat(input, id);
-attributeReader.accept(accountId);
+            attributeReader.accept(accountId);
             boolean statesAll = !name.isEmpty() && !desk.isEmpty();
             return new UpdateAccount(
                     account, statesAll ? AccountRecords.ALL_FIELDS : DefinitionFields.selectStated(fields));

@@ -2,7 +2,6 @@ package io.ruthven.cli.load;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import java.util.Objects;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.Progress;
 import io.ruthven.client.RuthvenClient;
@@ -16,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -70,9 +70,9 @@ final class LoadReport implements ResultWindow.Listener {
         Result result = convertPlaceholderResult(lineNumber, commandResult);
         rowCountsByStatus[result.status().getCode()] += rowCount;
 
-if (failedLineNumbers != null && !result.isSuccess()) {
- failedLineNumbers.add(lineNumber);
-}
+        if (failedLineNumbers != null && !result.isSuccess()) {
+            failedLineNumbers.add(lineNumber);
+        }
         if (checksRebookings) {
             rebookingCheck.recordResult(lineNumber, result);
         }

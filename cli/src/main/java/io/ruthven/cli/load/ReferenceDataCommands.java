@@ -1,8 +1,5 @@
 package io.ruthven.cli.load;
 
-import java.util.function.IntConsumer;
-import io.ruthven.protocol.command.AttributeOwner;
-import picocli.CommandLine.Mixin;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.csv.CsvColumn;
@@ -12,6 +9,7 @@ import io.ruthven.csv.KeyedRows;
 import io.ruthven.csv.booking.Columns;
 import io.ruthven.csv.booking.Currencies;
 import io.ruthven.csv.booking.FieldResolver;
+import io.ruthven.protocol.command.AttributeOwner;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.PutInstrument;
@@ -23,9 +21,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 
 /** {@code load instruments}. A column that an update omits keeps its value. */
 final class ReferenceDataCommands {
@@ -74,12 +74,12 @@ final class ReferenceDataCommands {
         private static final CsvColumn ID = CsvColumn.ofText("instrument_id");
         private static final CsvColumn SYMBOL = CsvColumn.ofText("symbol", "ticker");
 
-@Mixin
-private AttributeOptions attributeOptions;
+        @Mixin
+        private AttributeOptions attributeOptions;
 
         @Override
         void fetchDefinitions(RuthvenClient client) {
-openAttributes(AttributeOwner.INSTRUMENT, attributeOptions);
+            openAttributes(AttributeOwner.INSTRUMENT, attributeOptions);
             client.listInstruments()
                     .join()
                     .value()
@@ -136,12 +136,12 @@ openAttributes(AttributeOwner.INSTRUMENT, attributeOptions);
                     priceScale,
                     UpdateInstrument.Field.QUANTITY_SCALE,
                     quantityScale);
-IntConsumer attributeReader = createAttributeReader(input);
+            IntConsumer attributeReader = createAttributeReader(input);
             KeyedRows<Integer, Instrument> instruments = new KeyedRows<>(id);
             return () -> {
                 Instrument instrument = parser.get();
                 instruments.addRow(instrument.id(), instrument);
-attributeReader.accept(instrument.id());
+                attributeReader.accept(instrument.id());
                 return canUpdateFields
                         ? new UpdateInstrument(instrument, DefinitionFields.selectStated(fields))
                         : new PutInstrument(instrument);

@@ -1,11 +1,7 @@
 package io.ruthven.cli.query;
 
-import io.ruthven.cli.framework.CommandFailedException;
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import java.util.UUID;
-import io.ruthven.protocol.cut.Cut;
 import io.ruthven.cli.framework.ClientCommand;
+import io.ruthven.cli.framework.CommandFailedException;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.UsageException;
@@ -13,13 +9,17 @@ import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.Versioned;
 import io.ruthven.client.read.NamedRow;
 import io.ruthven.client.read.ReadStream;
+import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.RequestFailedException;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -38,8 +38,12 @@ public final class PositionsCommand extends ClientCommand {
     @Option(names = "--instrument", paramLabel = "I", description = "An instrument ID or symbol (default: all).")
     private @Nullable String instrument;
 
-@Option(names = "--where", paramLabel = "NAME=VALUE", description = "Only the rows with this attribute, desk, currency or symbol. Values of one name are alternatives. Takes a cut.")
-private List<String> conditions = new ArrayList<>();
+    @Option(
+            names = "--where",
+            paramLabel = "NAME=VALUE",
+            description =
+                    "Only the rows with this attribute, desk, currency or symbol. Values of one name are alternatives. Takes a cut.")
+    private List<String> conditions = new ArrayList<>();
 
     @Option(names = "--min-position", paramLabel = "N", description = "Read at log position N or later.")
     private long minPosition;
@@ -55,12 +59,13 @@ private List<String> conditions = new ArrayList<>();
         }
         int instrumentId =
                 instrument == null ? ALL_INSTRUMENTS : ClusterReferences.resolveInstrument(client, instrument);
-if (!conditions.isEmpty()) {
- printSelectedRows(client, instrumentId);
-} else if (account == null) {
+        if (!conditions.isEmpty()) {
+            printSelectedRows(client, instrumentId);
+        } else if (account == null) {
             try (ReadStream<NamedRow> rows =
                     awaitRead(client.openPositions(new Query.Rows(desk, instrumentId), minPosition))) {
-                printNamedRows(rows.getWatermark().position(), rows.streamBatches().flatMap(List::stream));
+                printNamedRows(
+                        rows.getWatermark().position(), rows.streamBatches().flatMap(List::stream));
             }
         } else {
             Versioned<List<PositionRow>> answer = awaitRead(
@@ -82,24 +87,25 @@ if (!conditions.isEmpty()) {
         if (!desk.isEmpty()) {
             allConditions.add("desk=" + desk);
         }
-        try (Cut cut = client.getCutClient().createCut("positions-" + UUID.randomUUID(), "").join()) {
+        try (Cut cut = client.getCutClient()
+                .createCut("positions-" + UUID.randomUUID(), "")
+                .join()) {
             if (cut.getPosition() < minPosition) {
-                throw new CommandFailedException("the log ends at position " + cut.getPosition() + ", before --min-position " + minPosition);
+                throw new CommandFailedException(
+                        "the log ends at position " + cut.getPosition() + ", before --min-position " + minPosition);
             }
-            printNamedRows(cut.getPosition(), SelectedPositions.streamRows(cut, allConditions, accountId, instrumentId));
+            printNamedRows(
+                    cut.getPosition(), SelectedPositions.streamRows(cut, allConditions, accountId, instrumentId));
         }
     }
 
     /** Prints while it reads. A failure leaves the JSON unterminated, so that it cannot pass for a whole answer. */
     private void printNamedRows(long position, Stream<NamedRow> stream) {
-        Iterator<JsonObject> rows = stream
-                .map(named -> describeRow(named.row())
+        Iterator<JsonObject> rows = stream.map(named -> describeRow(named.row())
                         .put("account_name", named.accountName())
                         .put("symbol", named.symbol()))
                 .iterator();
-        printResult(new JsonObject()
-                .put("position", position)
-                .put("rows", rows));
+        printResult(new JsonObject().put("position", position).put("rows", rows));
     }
 
     /** An undefined ID is wrong usage, as an undefined name is. */

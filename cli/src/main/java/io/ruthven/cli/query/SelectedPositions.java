@@ -20,8 +20,10 @@ final class SelectedPositions {
         RowSelection selection = RowSelection.evaluateConditions(cut, conditions);
         List<Account> accounts = cut.decodeAccounts();
         List<Instrument> instruments = cut.decodeInstruments();
-        IdIndex accountIndexes = new IdIndex("account", accounts.stream().mapToInt(Account::id).toArray());
-        IdIndex instrumentIndexes = new IdIndex("instrument", instruments.stream().mapToInt(Instrument::id).toArray());
+        IdIndex accountIndexes =
+                new IdIndex("account", accounts.stream().mapToInt(Account::id).toArray());
+        IdIndex instrumentIndexes = new IdIndex(
+                "instrument", instruments.stream().mapToInt(Instrument::id).toArray());
         RowCursor cursor = cut.openCursor();
         return Stream.generate(() -> cursor)
                 .takeWhile(RowCursor::advance)
@@ -30,8 +32,15 @@ final class SelectedPositions {
                         && selection.includesAccount(accountIndexes.getIndex(row.getAccountId()))
                         && selection.includesInstrument(instrumentIndexes.getIndex(row.getInstrumentId())))
                 .map(row -> new NamedRow(
-                        new PositionRow(row.getAccountId(), row.getInstrumentId(), row.getDecimalQuantity(), row.getDecimalCash()),
-                        accounts.get(accountIndexes.getIndex(row.getAccountId())).name(),
-                        instruments.get(instrumentIndexes.getIndex(row.getInstrumentId())).symbol()));
+                        new PositionRow(
+                                row.getAccountId(),
+                                row.getInstrumentId(),
+                                row.getDecimalQuantity(),
+                                row.getDecimalCash()),
+                        accounts.get(accountIndexes.getIndex(row.getAccountId()))
+                                .name(),
+                        instruments
+                                .get(instrumentIndexes.getIndex(row.getInstrumentId()))
+                                .symbol()));
     }
 }

@@ -1,7 +1,5 @@
 package io.ruthven.cli.risk;
 
-import io.ruthven.risk.report.Amounts;
-import io.ruthven.risk.report.RiskReport.GroupRisk;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.JsonObject.FieldWriter;
 import io.ruthven.cli.framework.JsonObject.Streamed;
@@ -9,12 +7,14 @@ import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.cut.CutHeader;
+import io.ruthven.risk.report.Amounts;
 import io.ruthven.risk.report.MissingInput;
 import io.ruthven.risk.report.RiskFigures;
 import io.ruthven.risk.report.RiskFigures.Contributor;
 import io.ruthven.risk.report.RiskReport;
 import io.ruthven.risk.report.RiskReport.AccountRisk;
 import io.ruthven.risk.report.RiskReport.DeskRisk;
+import io.ruthven.risk.report.RiskReport.GroupRisk;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -64,7 +64,9 @@ final class ReportJson {
             json.put("previous_position", previous.cutHeader().position());
         }
         if (!report.settings().groupNames().isEmpty()) {
-            json.put("groups", report.groups().stream().map(ReportJson::describeGroup).toList());
+            json.put(
+                    "groups",
+                    report.groups().stream().map(ReportJson::describeGroup).toList());
         }
         return json.put("firm", describeFirm())
                 .put("desks", report.desks().stream().map(this::describeDesk).toList())
@@ -88,9 +90,9 @@ final class ReportJson {
                 .put("marks_stale", report.areMarksStale())
                 .put("currency", report.currency());
         report.marketDataChecksums().forEach((role, checksum) -> json.put(role + "_checksum", checksum));
-if (!report.settings().conditions().isEmpty()) {
- json.put("where", report.settings().conditions());
-}
+        if (!report.settings().conditions().isEmpty()) {
+            json.put("where", report.settings().conditions());
+        }
         return json.put("model", MODEL_NOTE)
                 .put("window", dates.size())
                 .put("first_scenario_date", dates.get(0))

@@ -1,15 +1,14 @@
 package io.ruthven.cli.risk;
 
-import java.util.stream.Collectors;
-import io.ruthven.risk.report.Amounts;
-import io.ruthven.risk.report.RiskReport.GroupRisk;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.TextPrinter;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.SourceStatistics;
+import io.ruthven.risk.report.Amounts;
 import io.ruthven.risk.report.RiskFigures;
 import io.ruthven.risk.report.RiskFigures.Contributor;
 import io.ruthven.risk.report.RiskReport;
+import io.ruthven.risk.report.RiskReport.GroupRisk;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
 import java.text.DecimalFormat;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +27,22 @@ final class ReportText {
 
     static void printReport(PrintWriter out, RiskReport report, EndOfDayBaseline baseline) {
         int limit = report.settings().contributorCount();
-        out.println("Cut " + report.cutHeader().position() + report.settings().conditions().stream().map(condition -> ", " + condition).collect(Collectors.joining()) + ", in " + report.currency()
-                + (report.isComplete() ? "" : ": INCOMPLETE"));
+        out.println("Cut " + report.cutHeader().position()
+                + report.settings().conditions().stream()
+                        .map(condition -> ", " + condition)
+                        .collect(Collectors.joining())
+                + ", in " + report.currency() + (report.isComplete() ? "" : ": INCOMPLETE"));
         printTable(out, "firm", List.of(describeScope("firm", report.firm(), report.listAccounts(), baseline)), limit);
         printTable(out, "missing", ReportJson.describeMissingInputs(report.missingInputs()), limit);
-        printTable(out, "groups by value at risk", report.groups().stream().sorted(Comparator.comparingDouble(GroupRisk::valueAtRisk).reversed()).map(ReportText::describeGroup), report.groups().size(), limit);
+        printTable(
+                out,
+                "groups by value at risk",
+                report.groups().stream()
+                        .sorted(Comparator.comparingDouble(GroupRisk::valueAtRisk)
+                                .reversed())
+                        .map(ReportText::describeGroup),
+                report.groups().size(),
+                limit);
         printTable(
                 out,
                 "desks by value at risk",
@@ -118,12 +129,20 @@ final class ReportText {
     }
 
     private static JsonObject describeGroup(GroupRisk group) {
-        JsonObject row = new JsonObject().put("name", group.key().entrySet().stream().map(entry -> entry.getKey() + "=" + entry.getValue()).collect(Collectors.joining(", ")));
+        JsonObject row = new JsonObject()
+                .put(
+                        "name",
+                        group.key().entrySet().stream()
+                                .map(entry -> entry.getKey() + "=" + entry.getValue())
+                                .collect(Collectors.joining(", ")));
         Amounts amounts = group.amounts();
-        return amounts == null ? row.put("profit", "incomplete") : putFigures(row, amounts, group.valueAtRisk(), group.expectedShortfall());
+        return amounts == null
+                ? row.put("profit", "incomplete")
+                : putFigures(row, amounts, group.valueAtRisk(), group.expectedShortfall());
     }
 
-    private static JsonObject putFigures(JsonObject row, Amounts amounts, double valueAtRisk, double expectedShortfall) {
+    private static JsonObject putFigures(
+            JsonObject row, Amounts amounts, double valueAtRisk, double expectedShortfall) {
         return row.put("profit", formatAmount(amounts.profit()))
                 .put("gross_exposure", formatAmount(amounts.grossExposure()))
                 .put("net_exposure", formatAmount(amounts.netExposure()))

@@ -1,7 +1,5 @@
 package io.ruthven.cli.risk;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.ruthven.cli.framework.BaseCommand;
 import io.ruthven.cli.framework.ClientOptions;
 import io.ruthven.cli.framework.ErrorReporter;
@@ -32,6 +30,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
@@ -75,11 +75,19 @@ final class VarCommand extends BaseCommand {
             description = "State that no split precedes a cut that has no list of splits beside it.")
     private boolean hasNoSplits;
 
-@Option(names = "--where", paramLabel = "NAME=VALUE", description = "Only the rows with this attribute, desk, currency or symbol. Values of one name are alternatives.")
-private List<String> conditions = new ArrayList<>();
+    @Option(
+            names = "--where",
+            paramLabel = "NAME=VALUE",
+            description =
+                    "Only the rows with this attribute, desk, currency or symbol. Values of one name are alternatives.")
+    private List<String> conditions = new ArrayList<>();
 
-@Option(names = "--group-by", paramLabel = "NAME", description = "Add figures for each value of this attribute, desk, currency or symbol. Several names form one key.")
-private List<String> groupNames = new ArrayList<>();
+    @Option(
+            names = "--group-by",
+            paramLabel = "NAME",
+            description =
+                    "Add figures for each value of this attribute, desk, currency or symbol. Several names form one key.")
+    private List<String> groupNames = new ArrayList<>();
 
     @Mixin
     private ClientOptions clientOptions;

@@ -197,7 +197,8 @@ final class StreamBook extends LiveBook {
                             "live-book-"
                                     + Long.toHexString(
                                             client.getPlatform().getRandom().nextLong()),
-"", CreateCut.FORMAT_VERSION)
+                            "",
+                            CreateCut.FORMAT_VERSION)
                     .thenAcceptAsync(this::reloadAndClose, executor)
                     .whenComplete((result, reloadFailure) -> scheduleRetry(source));
         } else if (error.getCode().isRetryable()) {

@@ -1,6 +1,5 @@
 package io.ruthven.client.cut;
 
-import java.util.Set;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.EpochMicros;
@@ -21,6 +20,7 @@ import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.runtime.Clock;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -39,7 +39,8 @@ public final class CutClient implements AutoCloseable {
     private static final int DEFAULT_STREAM_COUNT = Math.max(1, Math.min(3, PROCESSOR_COUNT / 2));
 
     /** A replica of release 0.3.0 takes a newer command type for malformed. */
-    private static final Set<Reason> FORMAT_REFUSALS = Set.of(Reason.UNSUPPORTED_VERSION, Reason.VERSION_NOT_ACTIVE, Reason.MALFORMED, Reason.CONTENTS_DIFFER);
+    private static final Set<Reason> FORMAT_REFUSALS =
+            Set.of(Reason.UNSUPPORTED_VERSION, Reason.VERSION_NOT_ACTIVE, Reason.MALFORMED, Reason.CONTENTS_DIFFER);
 
     private record Placement(Result result, boolean usedFallback) {}
 
@@ -121,7 +122,10 @@ public final class CutClient implements AutoCloseable {
     /** Does the same. A position that has a cut keeps its format, and one before state machine version 4 has only format 1. */
     public CompletableFuture<Cut> createCutAt(String requestId, long position, boolean prefersFormat2) {
         CreatePastCut format1 = new CreatePastCut(requestId, position);
-        return submitCommand(requestId, new CreatePastCut(requestId, position, prefersFormat2), prefersFormat2 ? format1 : null)
+        return submitCommand(
+                        requestId,
+                        new CreatePastCut(requestId, position, prefersFormat2),
+                        prefersFormat2 ? format1 : null)
                 .thenCompose(placed -> getCut(placed.result().position()));
     }
 
@@ -134,18 +138,21 @@ public final class CutClient implements AutoCloseable {
         Query query = new Query.PositionAt(EpochMicros.fromInstant(time));
         return submitCommand(requestId, new AdvanceLogTime(), null)
                 .thenCompose(result -> client.query(query))
-                .thenCompose(answer -> createCutAt(requestId, new ByteReader(answer.value()).readVarLong(), prefersFormat2));
+                .thenCompose(
+                        answer -> createCutAt(requestId, new ByteReader(answer.value()).readVarLong(), prefersFormat2));
     }
 
     /** Places a cut in the log without downloading it, and returns its position. */
     public CompletableFuture<Long> placeCut(String requestId, String marksVersion) {
         CreateCut command = new CreateCut(requestId, marksVersion, CutRoot.FORMAT_VERSION);
-        return submitCommand(requestId, command, hasShards() ? null : new CreateCut(requestId, marksVersion)).thenApply(placed -> placed.result().position());
+        return submitCommand(requestId, command, hasShards() ? null : new CreateCut(requestId, marksVersion))
+                .thenApply(placed -> placed.result().position());
     }
 
     /** Does the same in the format of {@code command}. */
     public CompletableFuture<Long> placeCut(CreateCut command) {
-        return submitCommand(command.requestId(), command, null).thenApply(placed -> placed.result().position());
+        return submitCommand(command.requestId(), command, null)
+                .thenApply(placed -> placed.result().position());
     }
 
     /** Internal: returns what a live book needs of cuts in format 2. */
@@ -170,22 +177,24 @@ public final class CutClient implements AutoCloseable {
         long maxOldPosition = seenPosition > 0 ? seenPosition : Long.MAX_VALUE;
         CreateCut fallback = acceptsFormat1 ? new CreateCut(command.requestId(), command.marksVersion()) : null;
         return pieces.resolveSliceMap(slices)
-                .thenCompose(map -> submitCommand(command.requestId(), command, fallback).thenCompose(placed -> {
-                    long position = placed.result().position();
-                    boolean isApplied = placed.result().status() == Status.APPLIED;
-                    // A worker may have seen later positions by the time that it joins the cut of another.
-                    boolean isNew = isApplied || position > maxOldPosition || slices != null;
-                    if (placed.usedFallback() || command.formatVersion() != CutRoot.FORMAT_VERSION) {
-                        return downloadManifestCut(position, isNew, KnownParts.NONE);
-                    }
-                    // Before version 4, a repeated request is a duplicate whichever format it states.
-                    return acceptsFormat1 && !isApplied && !isNew
-                            ? downloadAnyFormat(position, null)
-                            : pieces.downloadCut(position, isNew, map, slices, progressListener)
-                                    .exceptionallyCompose(failure -> acceptsFormat1 && !isApplied && hasOtherFormat(failure)
-                                            ? downloadManifestCut(position, false, KnownParts.NONE)
-                                            : CompletableFuture.failedFuture(failure));
-                }));
+                .thenCompose(map -> submitCommand(command.requestId(), command, fallback)
+                        .thenCompose(placed -> {
+                            long position = placed.result().position();
+                            boolean isApplied = placed.result().status() == Status.APPLIED;
+                            // A worker may have seen later positions by the time that it joins the cut of another.
+                            boolean isNew = isApplied || position > maxOldPosition || slices != null;
+                            if (placed.usedFallback() || command.formatVersion() != CutRoot.FORMAT_VERSION) {
+                                return downloadManifestCut(position, isNew, KnownParts.NONE);
+                            }
+                            // Before version 4, a repeated request is a duplicate whichever format it states.
+                            return acceptsFormat1 && !isApplied && !isNew
+                                    ? downloadAnyFormat(position, null)
+                                    : pieces.downloadCut(position, isNew, map, slices, progressListener)
+                                            .exceptionallyCompose(
+                                                    failure -> acceptsFormat1 && !isApplied && hasOtherFormat(failure)
+                                                            ? downloadManifestCut(position, false, KnownParts.NONE)
+                                                            : CompletableFuture.failedFuture(failure));
+                        }));
     }
 
     /** Submits {@code fallback}, if any, when the cluster's version or an earlier request rules out {@code command}. */
@@ -251,9 +260,9 @@ public final class CutClient implements AutoCloseable {
             }
             return (hasShards() ? format2 : format1)
                     .get()
-                    .exceptionallyCompose(failure ->
-hasOtherFormat(failure) ? (hasShards() ? format1 : format2).get()
-                                    : CompletableFuture.failedFuture(failure));
+                    .exceptionallyCompose(failure -> hasOtherFormat(failure)
+                            ? (hasShards() ? format1 : format2).get()
+                            : CompletableFuture.failedFuture(failure));
         });
     }
 

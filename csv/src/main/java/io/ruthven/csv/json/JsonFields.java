@@ -1,7 +1,5 @@
 package io.ruthven.csv.json;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.InputField;
 import io.ruthven.csv.KeyKind;
@@ -10,8 +8,10 @@ import io.ruthven.csv.booking.ReferenceIndex;
 import io.ruthven.csv.booking.SignedQuantity;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -147,7 +147,9 @@ public final class JsonFields {
             if (!field.getValue().isString() && !field.getValue().isNull()) {
                 throw nested.createError("field " + field.getKey() + " must be a string or null");
             }
-            texts.put(field.getKey(), field.getValue().isNull() ? "" : field.getValue().asString());
+            texts.put(
+                    field.getKey(),
+                    field.getValue().isNull() ? "" : field.getValue().asString());
         }
         return texts;
     }

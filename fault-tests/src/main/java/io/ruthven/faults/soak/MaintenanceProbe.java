@@ -63,8 +63,7 @@ final class MaintenanceProbe {
                     .createCut("probe-" + UUID.randomUUID(), "")
                     .join()) {
                 durationsMs[index] = getElapsedMs(startNs);
-                sample.put("cut_rows", cut.getRowCount())
-                        .put("cut_kb", cut.getFileLength() / 1000);
+                sample.put("cut_rows", cut.getRowCount()).put("cut_kb", cut.getFileLength() / 1000);
             }
         }
         Arrays.sort(durationsMs);

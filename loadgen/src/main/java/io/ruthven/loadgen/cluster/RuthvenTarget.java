@@ -109,12 +109,11 @@ public final class RuthvenTarget implements Target, AutoCloseable {
     private DeliveredCut takeWholeCut() {
         Cut cut =
                 cutClient.createCut(UUID.randomUUID().toString(), MARKS_VERSION).join();
-        return new DeliveredCut(
-                cut.getPosition(), cut.getRowCount(), cut.getFileLength(), cut.getChecksum(), model -> {
-                    try (cut) {
-                        CutChecker.checkCut(cut, model, partition.count() > 1, client.getPlatform());
-                    }
-                });
+        return new DeliveredCut(cut.getPosition(), cut.getRowCount(), cut.getFileLength(), cut.getChecksum(), model -> {
+            try (cut) {
+                CutChecker.checkCut(cut, model, partition.count() > 1, client.getPlatform());
+            }
+        });
     }
 
     /**

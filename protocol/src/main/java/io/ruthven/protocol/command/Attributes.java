@@ -1,9 +1,9 @@
 package io.ruthven.protocol.command;
 
-import java.util.Locale;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;

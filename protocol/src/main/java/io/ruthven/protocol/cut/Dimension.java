@@ -18,7 +18,9 @@ public record Dimension(String name, AttributeOwner owner, List<String> values) 
         String name = Attributes.normalizeName(statedName);
         if (name.equals("desk")) {
             return new Dimension(
-                    name, AttributeOwner.ACCOUNT, cut.decodeAccounts().stream().map(account -> account.desk()).toList());
+                    name,
+                    AttributeOwner.ACCOUNT,
+                    cut.decodeAccounts().stream().map(account -> account.desk()).toList());
         }
         if (BUILT_IN_NAMES.contains(name)) {
             boolean isSymbol = name.equals("symbol");
@@ -37,12 +39,15 @@ public record Dimension(String name, AttributeOwner owner, List<String> values) 
                 ? cut.decodeAccountEntries().stream().map(AccountEntry::attributes)
                 : cut.decodeInstrumentEntries().stream().map(InstrumentEntry::attributes);
         return new Dimension(
-                name, attribute.kind(), attributes.map(all -> all.getValue(attribute.index())).toList());
+                name,
+                attribute.kind(),
+                attributes.map(all -> all.getValue(attribute.index())).toList());
     }
 
     private static InvalidSelectionException describeUnknownName(CutContents cut, String name) {
         List<String> names = Stream.concat(
-                        BUILT_IN_NAMES.stream(), cut.decodeAttributeNames().stream().map(AttributeName::name))
+                        BUILT_IN_NAMES.stream(),
+                        cut.decodeAttributeNames().stream().map(AttributeName::name))
                 .toList();
         return new InvalidSelectionException("cut " + cut.getPosition() + " has no attribute '" + name + "'"
                 + (cut.getFormatVersion() == CutRoot.FORMAT_VERSION ? "" : ", because format 1 omits attributes")

@@ -73,8 +73,9 @@ public final class RowSelection {
         }
         // Other slices may have an account with the value.
         if (!unusedValues.isEmpty() && (!isOfAccounts || cut.hasAllSlices())) {
-            throw new InvalidSelectionException("no " + dimension.owner().getLabel() + " of cut " + cut.getPosition()
-                    + " has the " + dimension.name() + " '" + unusedValues.iterator().next() + "'");
+            throw new InvalidSelectionException(
+                    "no " + dimension.owner().getLabel() + " of cut " + cut.getPosition() + " has the "
+                            + dimension.name() + " '" + unusedValues.iterator().next() + "'");
         }
     }
 

@@ -1,15 +1,15 @@
 package io.ruthven.risk.report;
 
-import java.util.Arrays;
-import java.util.ArrayList;
-import io.ruthven.protocol.cut.RowSelection;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.IdIndex;
 import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.cut.RowCodec;
+import io.ruthven.protocol.cut.RowSelection;
 import io.ruthven.protocol.number.Int128;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -44,7 +44,8 @@ final class Portfolio {
 
     static Portfolio decodeCut(Cut cut) {
         cut.requireAllSlices("a risk report");
-        ForkJoinTask<List<Account>> decodedAccounts = ForkJoinTask.adapt(cut::decodeAccounts).fork();
+        ForkJoinTask<List<Account>> decodedAccounts =
+                ForkJoinTask.adapt(cut::decodeAccounts).fork();
         List<Instrument> instruments = cut.decodeInstruments();
         List<Account> accounts = decodedAccounts.join();
         Portfolio portfolio = new Portfolio(accounts, accounts.size(), instruments, Math.toIntExact(cut.getRowCount()));
@@ -75,7 +76,8 @@ final class Portfolio {
         for (int account = 0; account < accounts.size(); account++) {
             boolean isSelected = selection.includesAccount(account);
             for (int row = firstRows[account]; row < firstRows[account + 1]; row++) {
-                targets[row] = isSelected && selection.includesInstrument(instrumentIndexes[row]) ? selected.size() : -1;
+                targets[row] =
+                        isSelected && selection.includesInstrument(instrumentIndexes[row]) ? selected.size() : -1;
             }
             if (isSelected) {
                 selected.add(accounts.get(account));
@@ -93,7 +95,12 @@ final class Portfolio {
         System.arraycopy(nextRows, 0, copy.firstRows, 0, nextRows.length);
         for (int row = 0; row < targets.length; row++) {
             if (targets[row] >= 0) {
-                copy.setRow(nextRows[targets[row]]++, instrumentIndexes[row], quantities[row], cashHighs[row], cashLows[row]);
+                copy.setRow(
+                        nextRows[targets[row]]++,
+                        instrumentIndexes[row],
+                        quantities[row],
+                        cashHighs[row],
+                        cashLows[row]);
             }
         }
         return copy;

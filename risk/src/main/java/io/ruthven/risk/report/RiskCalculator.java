@@ -1,20 +1,20 @@
 package io.ruthven.risk.report;
 
-import io.ruthven.risk.report.RiskReport.GroupRisk;
-import java.util.Arrays;
-import io.ruthven.protocol.cut.RowSelection;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.RowSelection;
 import io.ruthven.risk.report.RiskFigures.Contributor;
 import io.ruthven.risk.report.RiskReport.AccountRisk;
 import io.ruthven.risk.report.RiskReport.DeskRisk;
+import io.ruthven.risk.report.RiskReport.GroupRisk;
 import io.ruthven.risk.scenario.CutDates;
 import io.ruthven.risk.scenario.MarketData;
 import io.ruthven.risk.scenario.RetiredInstruments;
 import io.ruthven.risk.scenario.ScenarioSet;
 import io.ruthven.risk.scenario.SplitHistory;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +51,12 @@ public final class RiskCalculator {
     private final AccountRisk[] accounts;
 
     private RiskCalculator(
-            Cut cut, Portfolio portfolio, SplitHistory splits, MarketData marketData, RiskSettings settings, RetiredInstruments retired) {
+            Cut cut,
+            Portfolio portfolio,
+            SplitHistory splits,
+            MarketData marketData,
+            RiskSettings settings,
+            RetiredInstruments retired) {
         this.portfolio = portfolio;
         missing = new MissingInputs(portfolio);
         valuation = new AccountValuation(cut, portfolio, settings.currency(), splits, missing);
@@ -85,7 +90,8 @@ public final class RiskCalculator {
         if (!settings.groupNames().isEmpty()) {
             // The same rows need the same inputs, and so get the same currency.
             RowGroups rowGroups = RowGroups.groupRows(cut, selection, portfolio, settings.groupNames());
-            groups = new RiskCalculator(cut, rowGroups.rows(), splits, marketData, settings, retired).computeGroups(rowGroups.keys());
+            groups = new RiskCalculator(cut, rowGroups.rows(), splits, marketData, settings, retired)
+                    .computeGroups(rowGroups.keys());
         }
         RiskCalculator calculator = new RiskCalculator(cut, portfolio, splits, marketData, settings, retired);
         calculator.computeAccounts();
@@ -104,7 +110,9 @@ public final class RiskCalculator {
                 calculator.missing.listInputs(),
                 calculator.computeFirm(desks),
                 desks.stream().filter(desk -> !desk.desk().equals(NO_DESK)).toList(),
-                List.of(calculator.accounts), groups, selection.includesAllInstruments());
+                List.of(calculator.accounts),
+                groups,
+                selection.includesAllInstruments());
     }
 
     /** Requires the portfolio of {@link RowGroups}. */

@@ -38,8 +38,8 @@ public record RiskReport(
         @Nullable RiskFigures firm,
         List<DeskRisk> desks,
         List<AccountRisk> accounts,
-List<GroupRisk> groups,
-boolean hasWholeAccounts) {
+        List<GroupRisk> groups,
+        boolean hasWholeAccounts) {
     /** From the Thursday before Easter to the Tuesday after it. */
     private static final int MAX_FRESH_HISTORY_DAYS = 5;
 
@@ -49,7 +49,8 @@ boolean hasWholeAccounts) {
     public record AccountRisk(Account account, @Nullable RiskFigures figures) {}
 
     /** The rows with the values {@code key}. {@code amounts} is null, and the losses are NaN, if one lacks an input. */
-    public record GroupRisk(Map<String, String> key, @Nullable Amounts amounts, double valueAtRisk, double expectedShortfall) {}
+    public record GroupRisk(
+            Map<String, String> key, @Nullable Amounts amounts, double valueAtRisk, double expectedShortfall) {}
 
     public boolean isComplete() {
         return missingInputs.isEmpty();

@@ -1,7 +1,7 @@
 package io.ruthven.risk.report;
 
-import java.util.List;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +20,8 @@ public record RiskSettings(
         @Nullable String currency,
         Set<String> constantRateCurrencies,
         int contributorCount,
-List<String> conditions,
-List<String> groupNames) {
+        List<String> conditions,
+        List<String> groupNames) {
     public static final RiskSettings DEFAULT =
             new RiskSettings(new BigDecimal("0.99"), new BigDecimal("0.975"), null, Set.of(), 10);
 
@@ -38,12 +38,24 @@ List<String> groupNames) {
     }
 
     /** Creates the settings of a report on all rows, without groups. */
-    public RiskSettings(BigDecimal confidence, BigDecimal shortfallConfidence, @Nullable String currency, Set<String> constantRateCurrencies, int contributorCount) {
+    public RiskSettings(
+            BigDecimal confidence,
+            BigDecimal shortfallConfidence,
+            @Nullable String currency,
+            Set<String> constantRateCurrencies,
+            int contributorCount) {
         this(confidence, shortfallConfidence, currency, constantRateCurrencies, contributorCount, List.of(), List.of());
     }
 
     public RiskSettings withSelection(List<String> newConditions, List<String> newGroupNames) {
-        return new RiskSettings(confidence, shortfallConfidence, currency, constantRateCurrencies, contributorCount, List.copyOf(newConditions), List.copyOf(newGroupNames));
+        return new RiskSettings(
+                confidence,
+                shortfallConfidence,
+                currency,
+                constantRateCurrencies,
+                contributorCount,
+                List.copyOf(newConditions),
+                List.copyOf(newGroupNames));
     }
 
     private static void checkConfidence(String name, BigDecimal value) {

@@ -45,7 +45,8 @@ record RowGroups(List<Map<String, String>> keys, Portfolio rows) {
             for (int row = portfolio.firstRows[account]; row < portfolio.firstRows[account + 1]; row++) {
                 int instrument = portfolio.instrumentIndexes[row];
                 // A product, because the hash of a long would cancel out equal halves.
-                long classes = (long) accountClasses[account] * instrumentClasses.length + instrumentClasses[instrument];
+                long classes =
+                        (long) accountClasses[account] * instrumentClasses.length + instrumentClasses[instrument];
                 Integer group = groupsByClasses.get(classes);
                 if (group == null) {
                     if (keys.size() == MAX_GROUP_COUNT) {
@@ -89,7 +90,9 @@ record RowGroups(List<Map<String, String>> keys, Portfolio rows) {
     private static Map<String, String> createKey(List<Dimension> dimensions, int account, int instrument) {
         Map<String, String> key = new LinkedHashMap<>();
         for (Dimension dimension : dimensions) {
-            key.put(dimension.name(), dimension.values().get(dimension.owner() == AttributeOwner.ACCOUNT ? account : instrument));
+            key.put(
+                    dimension.name(),
+                    dimension.values().get(dimension.owner() == AttributeOwner.ACCOUNT ? account : instrument));
         }
         return key;
     }

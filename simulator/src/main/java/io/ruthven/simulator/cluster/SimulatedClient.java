@@ -1,7 +1,5 @@
 package io.ruthven.simulator.cluster;
 
-import io.ruthven.protocol.cut.CutRoot;
-import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.client.Awaiter;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.HistoryToken;
@@ -15,12 +13,14 @@ import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandType;
+import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.HistoryFilter;
 import io.ruthven.protocol.history.HistoryPage;
@@ -212,7 +212,8 @@ public final class SimulatedClient {
 
     /** Takes a cut of format 1, unless the cluster is sharded. */
     public CompletableFuture<Optional<Cut>> createCut(String requestId) {
-        int formatVersion = client.getConfig().getShards().isEmpty() ? CreateCut.FORMAT_VERSION : CutRoot.FORMAT_VERSION;
+        int formatVersion =
+                client.getConfig().getShards().isEmpty() ? CreateCut.FORMAT_VERSION : CutRoot.FORMAT_VERSION;
         return trackNewCut(requestId, getAllSlices(), getCutClient().createCut(requestId, "", formatVersion));
     }
 

@@ -425,7 +425,9 @@ public final class ReferenceModel {
     }
 
     private Result createOrShareCut(CreateCut cut) {
-        if (cut.formatVersion() != CreateCut.FORMAT_VERSION && !Feature.CUT_FORMAT_2.isActiveIn(version) && !cutsByRequestId.containsKey(cut.requestId())) {
+        if (cut.formatVersion() != CreateCut.FORMAT_VERSION
+                && !Feature.CUT_FORMAT_2.isActiveIn(version)
+                && !cutsByRequestId.containsKey(cut.requestId())) {
             return REJECTED;
         }
         Long sharedPosition = entryCutsByMarks.get(cut.formatVersion() + ":" + cut.marksVersion());

@@ -104,8 +104,8 @@ public final class Workload {
 
     /** Lets an unsharded cluster take new and past cuts in both formats, instead of only format 1. */
     public void enableCutFormats() {
- drawsCutFormats = true;
-}
+        drawsCutFormats = true;
+    }
 
     /** Stops sending, and waits until every call has completed. */
     public void stop() {
@@ -292,7 +292,8 @@ public final class Workload {
             case 8, 9 ->
                 client.createCutAt(
                         generator.createName("past"),
-                        random.nextLong(cluster.getModel().getPosition()) + 1, drawsCutFormats && random.nextBoolean());
+                        random.nextLong(cluster.getModel().getPosition()) + 1,
+                        drawsCutFormats && random.nextBoolean());
             default -> runEndOfDay(client);
         }
     }

@@ -239,15 +239,21 @@ class PublishTest {
     /** A cut lists the names of accounts first, but a view can gain columns only at its end. */
     @Test
     void attributesBecomeColumnsAsTheyAreDefined() throws Exception {
-        try (Book book = Book.startUnsharded(directory); Connection reader = services.connectToPostgres()) {
+        try (Book book = Book.startUnsharded(directory);
+                Connection reader = services.connectToPostgres()) {
             publishCut(book, Kind.POSTGRES).assertExitStatus(0);
-            book.cluster.loadCsv("instruments", "instrument_id,sector\n1,IT\n", "--attribute=sector").assertExitStatus(0);
+            book.cluster
+                    .loadCsv("instruments", "instrument_id,sector\n1,IT\n", "--attribute=sector")
+                    .assertExitStatus(0);
             publishCut(book, Kind.POSTGRES).assertExitStatus(0);
-            book.cluster.loadCsv("accounts", "account_id,group\n1,=Ltd\n", "--attribute=group").assertExitStatus(0);
+            book.cluster
+                    .loadCsv("accounts", "account_id,group\n1,=Ltd\n", "--attribute=group")
+                    .assertExitStatus(0);
             publishCut(book, Kind.POSTGRES).assertExitStatus(0);
             publishCut(book, Kind.DIRECTORY).assertExitStatus(0);
 
-            String query = "SELECT \"group\", sector FROM %s WHERE account_id < 3 AND instrument_id < 3 ORDER BY account_id, instrument_id";
+            String query =
+                    "SELECT \"group\", sector FROM %s WHERE account_id < 3 AND instrument_id < 3 ORDER BY account_id, instrument_id";
             assertThat(queryRows(reader, query.formatted(name)))
                     .containsExactly("=Ltd|IT", "=Ltd|", "|IT", "|")
                     .isEqualTo(queryDuckDb(query.formatted("'" + directory.resolve(name) + "/position=*/*.parquet'")));

@@ -1,6 +1,5 @@
 package io.ruthven.tables.publish;
 
-import java.util.stream.Stream;
 import io.ruthven.export.CsvExporter;
 import io.ruthven.export.CutDescription;
 import io.ruthven.export.ExportColumn;
@@ -24,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
@@ -290,8 +290,10 @@ public final class PostgresDestination implements Destination {
     /** Returns the names in order, quoted where SQL needs it; none if {@code relation} does not exist. */
     private static List<String> readColumns(Connection connection, String relation) throws SQLException {
         List<String> columns = new ArrayList<>();
-        try (PreparedStatement query = prepareStatement(connection,
-                "SELECT quote_ident(attname) FROM pg_attribute WHERE attrelid = to_regclass(?) AND attnum > 0 AND NOT attisdropped ORDER BY attnum", relation);
+        try (PreparedStatement query = prepareStatement(
+                        connection,
+                        "SELECT quote_ident(attname) FROM pg_attribute WHERE attrelid = to_regclass(?) AND attnum > 0 AND NOT attisdropped ORDER BY attnum",
+                        relation);
                 ResultSet rows = query.executeQuery()) {
             while (rows.next()) {
                 columns.add(rows.getString(1));

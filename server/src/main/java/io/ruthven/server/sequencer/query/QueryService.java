@@ -1,6 +1,5 @@
 package io.ruthven.server.sequencer.query;
 
-import io.ruthven.protocol.cut.AttributeName;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.BookedAction;
@@ -14,6 +13,7 @@ import io.ruthven.protocol.command.MarksDate;
 import io.ruthven.protocol.command.PendingAmendment;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.command.SummaryAppendix;
+import io.ruthven.protocol.cut.AttributeName;
 import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.PositionRow;
@@ -267,7 +267,8 @@ public final class QueryService {
             case PENDING_AMENDMENTS -> createListSender(state.getPendingAmendments(), PendingAmendment::encode);
             case INSTRUMENTS -> createListSender(state.getReferenceData().getInstruments(), Instrument::encode);
             case ACCOUNTS -> createListSender(state.getReferenceData().getAccounts(), Account::encode);
-case ATTRIBUTE_NAMES -> createListSender(state.getReferenceData().getAttributes().getNames(), AttributeName::encode);
+            case ATTRIBUTE_NAMES ->
+                createListSender(state.getReferenceData().getAttributes().getNames(), AttributeName::encode);
             case SPLITS -> createListSender(actions.getAllSplits(), BookedAction::encode);
             case REMOVED_SPLITS -> createListSender(actions.getRemovedSplits(), BookedAction::encode);
             case EXPIRIES -> createListSender(actions.getAllExpiries(), BookedAction::encode);
