@@ -58,7 +58,7 @@ class CutCommandTest {
                                         ROW_COUNT, row -> "2027-01-08,1,F" + row + "," + formatKey(row) + ",3,1.5"))
                 .assertExitStatus(0);
         cutFile = clusterDirectory.resolve("first.cut");
-        created = cluster.runJson("cut", "create", "--request-id", "first", "--output", cutFile);
+        created = cluster.runJson("cut", "create", "--request-id", "first", "--cut-format=1", "--output", cutFile);
     }
 
     @AfterAll

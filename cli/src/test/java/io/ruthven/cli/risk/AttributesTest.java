@@ -333,7 +333,7 @@ class AttributesTest {
                 .assertExitStatus(0);
         return exportLines(cutFile).stream()
                 .skip(1)
-                .map(line -> line.split(",")[1] + line.substring(line.lastIndexOf(',') + 1))
+                .map(line -> line.split(",", -1)[1] + line.substring(line.lastIndexOf(',') + 1))
                 .distinct()
                 .sorted()
                 .map(entry -> entry.substring(1))
