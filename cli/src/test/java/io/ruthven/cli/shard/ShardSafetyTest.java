@@ -43,6 +43,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -161,6 +162,23 @@ class ShardSafetyTest {
                     .isEqualTo(ErrorCode.NOT_ASSIGNED);
             assertThat(findError(reader, SHARD_ID, subscribe)).isEqualTo(ErrorCode.FAILED_PRECONDITION);
         }
+    }
+
+    /** The check for numeric account names needs a copy of every slice. */
+    @Test
+    @Tag("known-issue")
+    void fileOfFillsLoadsWithoutShardServers() throws IOException {
+        cluster.getProperties()
+                .topology()
+                .shards()
+                .forEach(shard -> cluster.getReplica(shard.getId()).kill());
+        String bookedFill = SampleBook.FILL_HEADER + "2026-03-02,1,a,1,1," + QUANTITY + ",2\n";
+
+        fixture.loadCsv("fills", bookedFill, "--exact-ids").assertExitStatus(0);
+        assertThat(fixture.loadCsv("fills", bookedFill, "--timeout=1s")
+                        .assertExitStatus(1)
+                        .err())
+                .contains("unknown: no_quorum");
     }
 
     @Test
