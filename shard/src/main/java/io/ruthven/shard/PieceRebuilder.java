@@ -46,7 +46,7 @@ final class PieceRebuilder {
 
     // Clients ask every copy, and only one needs to finish. A replay starts late; without requests it pauses, and later
     // ends.
-    private static final long START_DELAY_NS = 1_000_000_000;
+    private static final int START_DELAY_RETRY_COUNT = 5;
     private static final long PAUSE_TIMEOUT_NS = 400_000_000;
     private static final long ABANDON_TIMEOUT_NS = 3_000_000_000L;
 
@@ -58,8 +58,8 @@ final class PieceRebuilder {
     /** The times of the first and the latest request for one cut. */
     private record Demand(long firstNs, long lastNs) {
         /** Otherwise another copy is probably serving the client. */
-        boolean isPersistent() {
-            return lastNs - firstNs >= START_DELAY_NS;
+        boolean isPersistent(long minDurationNs) {
+            return lastNs - firstNs >= minDurationNs;
         }
     }
 
@@ -72,6 +72,7 @@ final class PieceRebuilder {
     private final PieceRenderer renderer;
 
     private final int shardId;
+    private final long startDelayNs;
 
     /** Limits both the temporary copies of a batch and the kept pieces. */
     private final long maxBytes;
@@ -85,9 +86,10 @@ final class PieceRebuilder {
 
     private boolean isRunning;
 
-    PieceRebuilder(FeedApplier.Context context, CopyManager copies, long maxBytes) {
+    PieceRebuilder(FeedApplier.Context context, CopyManager copies, ShardLimits limits) {
         this.copies = copies;
-        this.maxBytes = maxBytes;
+        maxBytes = limits.getMaxImageBytes();
+        startDelayNs = START_DELAY_RETRY_COUNT * limits.store().retryIntervalNs();
         client = context.link().getClient();
         loop = client.getLoop();
         threads = context.threads();
@@ -112,7 +114,7 @@ final class PieceRebuilder {
         demands.keySet().removeIf(other -> measureIdleNs(other) > ABANDON_TIMEOUT_NS);
         Demand demand = demands.merge(
                 position, new Demand(getNowNs(), getNowNs()), (first, last) -> new Demand(first.firstNs, last.lastNs));
-        if (!isRunning && demand.isPersistent()) {
+        if (!isRunning && demand.isPersistent(startDelayNs)) {
             isRunning = true;
             loop.schedule(BATCH_DELAY_NS, this::startBatch);
         }
@@ -132,7 +134,7 @@ final class PieceRebuilder {
         long position = waitingPieces.keySet().stream()
                 .mapToLong(PieceKey::position)
                 .filter(candidate ->
-                        demands.getOrDefault(candidate, new Demand(0, 0)).isPersistent())
+                        demands.getOrDefault(candidate, new Demand(0, 0)).isPersistent(startDelayNs))
                 .findFirst()
                 .orElse(-1);
         if (position < 0) {

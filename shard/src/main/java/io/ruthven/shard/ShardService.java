@@ -91,7 +91,7 @@ final class ShardService implements ShardContext, CopyManager.Listener {
                 limits.getMaxImageBytes());
         FeedApplier.Context feeding = new FeedApplier.Context(link, threads, cuts, () -> new CheckpointWriter(writing));
         copies = new CopyManager(feeding, files, diverged, this);
-        rebuilder = new PieceRebuilder(feeding, copies, limits.getMaxImageBytes());
+        rebuilder = new PieceRebuilder(feeding, copies, limits);
         fileKeeper = new FileKeeper(link, files, diverged, copies);
         pressure = new PressureMonitor(link, limits, files, copies::countCopyBytes);
         extensions = ShardExtensions.createExtensions(this);

@@ -68,6 +68,7 @@ public final class ShardedSimulation {
         workload.stop();
 
         operator.awaitServingShards();
+        fileAudit.stop();
         new FinalAudit(cluster, workload.getGenerator()).auditCluster();
         subscriber.awaitLogEnd();
         cluster.awaitRepairs();

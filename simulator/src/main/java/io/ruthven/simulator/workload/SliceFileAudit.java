@@ -28,6 +28,7 @@ public final class SliceFileAudit {
 
     private final SimulatedCluster cluster;
     private final SimulatedClient client;
+    private boolean isStopped;
     private long stablePosition;
     private long statusPosition;
 
@@ -38,6 +39,10 @@ public final class SliceFileAudit {
 
     public void start() {
         cluster.getShards().forEach(server -> pollStatus(server, Set.of()));
+    }
+
+    public void stop() {
+        isStopped = true;
     }
 
     public SliceStatus readStatus(int shardId) {
@@ -75,6 +80,9 @@ public final class SliceFileAudit {
 
     /** An answer may be outdated, so a held position is false only if it lacked its files between two answers that have it. */
     private void pollStatus(SimulatedShardServer server, Set<Claim> suspectedClaims) {
+        if (isStopped) {
+ return;
+}
         var unused = queryStatus(server.getId())
                 .whenComplete((status, failure) -> cluster.getScheduler().scheduleEvent(0, () -> {
                     Set<Claim> falseClaims = failure == null ? findFalseClaims(server, status) : Set.of();
