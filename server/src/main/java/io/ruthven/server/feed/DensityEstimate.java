@@ -20,8 +20,8 @@ final class DensityEstimate {
 
     /** Updates the estimate once the chunks since the last update have the size of a page, in bytes or in fills. */
     void addChunk(FeedChunk chunk) {
-        if (chunk.event() != null && chunk.event().isMarker()) {
-            // The checks of 256 buckets would make a current subscriber seem late, so that it waits behind the scans.
+        if ((chunk.event() != null && chunk.event().isMarker()) || chunk.end().isWithinCommand()) {
+            // One large command, such as the checks of a marker, would make a current subscriber wait behind the scans.
             return;
         }
         byteCount += chunk.bytes().length;

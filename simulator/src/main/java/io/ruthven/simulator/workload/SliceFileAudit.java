@@ -81,8 +81,8 @@ public final class SliceFileAudit {
     /** An answer may be outdated, so a held position is false only if it lacked its files between two answers that have it. */
     private void pollStatus(SimulatedShardServer server, Set<Claim> suspectedClaims) {
         if (isStopped) {
- return;
-}
+            return;
+        }
         var unused = queryStatus(server.getId())
                 .whenComplete((status, failure) -> cluster.getScheduler().scheduleEvent(0, () -> {
                     Set<Claim> falseClaims = failure == null ? findFalseClaims(server, status) : Set.of();
