@@ -126,3 +126,17 @@ every 20 ms, and no event but cuts, since watches and reads would otherwise end 
 **Events.** Each event ends a chunk and a page. A late subscriber walked all cached chunks ahead of it after every page, on the thread that also
 serves the current ones: 8,000 read markers replayed in 1.4 s, and 48,000 not in 15 s. It now walks them once per scan length, or at a missing chunk.
 A full cache also dropped its oldest chunks, which for a late subscriber are the next ones. It now drops those furthest ahead of any subscriber.
+
+Three runs on a quiet 32-core machine, with 3 unsharded replicas, 500,000 fills/s and the subscribers in the sender's process. Each phase lasted 5 s.
+They precede the change for events, which these runs have none of.
+
+| Subscribers | Acknowledgement p50, ms | p99, ms | Pages |
+| --- | --- | --- | --- |
+| None, before and after the others | 0.89 to 1.35 | 5.1 to 18.9 | |
+| 24 that replay 35.6 million positions, in 3.8, 3.7 and 3.0 s | 4.68, 4.37, 2.91 | 335, 18.7, 14.4 | |
+| 100 current ones, unpaced | 1.63, 1.93, 1.08 | 171, 10.8, 5.0 | 207,000 to 239,000 |
+| 100 live books | 1.46, 1.44, 1.03 | 9.1, 8.4, 6.4 | 30,000 |
+
+So live books cost the fills little, and a catch-up of all shard servers does disturb them while it lasts. The first run also had the most
+waiting for the host's CPUs. I did not separate the subscribers' own work, 2.7 GB to decode in the sender's process, from that of the sources.
+A limit on the rate of late pages would be the next thing to try, on separate machines; it would lengthen a restart.

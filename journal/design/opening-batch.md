@@ -50,3 +50,20 @@ On a sharded cluster such a second file is read row by row: 400,000 rows took 8.
 
 A loader that was killed after 477,432 of 3.6 million rows, and run again while the leader was killed, reported exactly those as duplicates and the
 rest as applied.
+
+## Results
+
+Unsorted files on a quiet 32-core machine, with 3 voters and 3 shard servers, 2 million instruments and a confirmed cut at the end:
+
+| Accounts | `load instruments` | `load accounts` | `load positions`, 100 million | Its CPU | A voter's history |
+| --- | --- | --- | --- | --- | --- |
+| 10 million | 11.0, 11.0 s | 16.9, 16.9 s | 47.9, 51.0 s | 134, 146 s | 1,532 MB |
+| 50 million | 12.1 s | 96.2 s | 54.7 s | 153 s | 2,008 MB |
+
+That suggests 4 to 5 minutes for 500 million rows, which I did not run. The limit is about 1 minute, for 6 GB over one TCP stream to each follower at 100 MB/s.
+What stands between is the sequencer: in a profile it still decodes each row for the change digest and, on the leader, to predict reads.
+`load accounts` is bound by its one parser, which must be single because the first spelling of a desk decides.
+
+I had counted only the record, 10.9 bytes per row. The history of these runs has about 13.5, and that of the Java loader had 15, because a record
+never spans two 4 KiB blocks: a batch of 2.8 KB had a block to itself. The Java loader now ends a batch where two fit one block.
+That gave 11.7 bytes per row in one small run, after subtracting the estimated bytes of its instruments and accounts.

@@ -15,6 +15,9 @@ import java.time.LocalDate;
  * and instrument and precede the slice's other bookings; otherwise it must read them from the shard servers.
  */
 public final class OpeningLoader {
+    /** Lets two batches share a 4 KiB block of the history. One of the largest size leaves a third of its block empty. */
+    private static final int UNUSED_BYTES = 850;
+
     private final BatchWindow window;
     private final OpeningRows.Builder builder = new OpeningRows.Builder();
     private final LocalDate tradeDate;
@@ -25,7 +28,7 @@ public final class OpeningLoader {
         this.window = new BatchWindow(client);
         this.tradeDate = tradeDate;
         this.reason = reason;
-        this.maxRowBytes = OpeningBatch.getMaxRowBytes(reason);
+        this.maxRowBytes = OpeningBatch.getMaxRowBytes(reason) - UNUSED_BYTES;
     }
 
     /** Returns the batch of {@code rows}, of which there is at least one, with the ID {@code openings:ACCOUNT:INSTRUMENT}. */
