@@ -39,7 +39,16 @@ would make each checkpoint's reports cause the next. Counting positions alone wo
 
 ## Measured
 
-MEASURED
+`benchmarks/sharding/recovery.py --accounts 200000 --fills 200000`: one run, with 2 million rows on each of three servers, on a machine that was overloaded by other work.
+The times are upper bounds, and mostly those of starting JVMs. **Its default size, one server's share of the clearing size, has not been run.**
+
+| Step | Result |
+| --- | --- |
+| Files of one server | 30.7 MB: 13 bytes per row, 26 per account |
+| Rows encoded; files written | 0.4 s; 1.3 to 2.0 s |
+| Load of its own files; replay of 200,000 fills | 1.3 s; 1.0 s |
+| Restart of everything, until a cut | 8.8 s |
+| Empty disk, until it serves | 5.1 s |
 
 ## Left
 

@@ -40,10 +40,10 @@ That delayed *new* cuts in about one simulator seed of ten, for five reasons tha
 | Rebuilt pieces shared the renderer of new cuts, and 64 loads interleaved on one row thread | Their own renderer; one load per thread at a time |
 | Clients ask all three copies, and the two slower ones worked through abandoned requests for up to 35 s | A request is refused after 100 ms. A replay without requests pauses, and later ends |
 | A copy that merely lacked a new cut started to rebuild it. At 40 million rows, cuts went from 0.2 s to 23 s | It starts only after a second of requests |
-| The checks in a marker counted as dense history, so the voter scanned one position at a time | Markers are left out of the estimate |
+| The checks in a marker counted as dense history, so the voter scanned one position at a time | Markers are left out of the estimate. At first we missed the chunks into which a marker is split |
 | A subscriber that had just fallen behind queued with the replays | Its scans go first |
 
-We first suspected read-ahead for closed subscriptions, which does not happen.
+After the last fix 96 seeds passed. Each earlier one had seemed complete on 24 to 48. We first suspected read-ahead for closed subscriptions, which does not happen.
 
 ## Placement
 
@@ -55,7 +55,15 @@ in polls of one term. Servers state their memory, because replacing a lost domai
 - Two full disks at a retained checkpoint left it unconfirmed, and the stable position stalled for ever. A failed write of such a file now reloads the copy.
 - A full disk during a download stopped the server.
 
-PLANTED
+| Planted fault | Seeds of 12 that failed | First message |
+| --- | --- | --- |
+| `TWO_HOLDERS` | 7 | A stable position has had files on too few servers |
+| `REGISTRATION_KEEPS_HELD` | 4 | A server lacks the files of its held position |
+| `STABLE_IS_RECOMPUTED` | 5 | The stable position fell |
+
+One run of `bin/check-faults --shards 6`, with eight faults of shard disks at 5,000 operations/s on an overloaded machine, found no wrong answer in 630,000 operations. It
+failed its limit of 10 s twice. One gateway waited 17 s during a restart of all shard servers, for which bookings that read rows must wait. Another waited 23 s
+while one domain was down, just after an election; the cause is unknown.
 
 Nothing can delete history on a sharded cluster yet, so the simulator never loses rows, whatever the rules. It compares the reports with the disks instead. Only
 `DurabilityRulesTest` covers the deletion rule, and no test covers a server whose feed position has been deleted.
