@@ -127,9 +127,11 @@ class ResourceLimitTest {
                 () -> cluster.getClient().getStatus().join().replicas().stream()
                         .allMatch(replica -> replica.checkpointPosition() >= position));
 
-        cluster.getFollowerIds().forEach(id -> setFreeBytes(id, LOW_FREE_BYTES + (180 << 10)));
-
-        waitUntil("fills are refused", () -> submitFill() == ErrorCode.DISK_FULL);
+        // The deletion of the log before the checkpoint frees space at any time.
+        waitUntil("fills are refused", () -> {
+            cluster.getFollowerIds().forEach(id -> setFreeBytes(id, LOW_FREE_BYTES + (180 << 10)));
+            return submitFill() == ErrorCode.DISK_FULL;
+        });
     }
 
     @Test
