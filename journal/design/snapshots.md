@@ -72,6 +72,16 @@ One machine, commit f20e2fe2 with the timestamps, one verified run: 40 million r
 A snapshot takes 45 ms, at worst 77, and follows the second copy by a few ms. The books render their cuts from the marker on, on the same 32 cores, which probably
 explains the 23 ms between the marker and the shard servers' summaries: it is 10 ms without books. This run says nothing certain about 100 machines.
 
+Commit 866243cb with 20 million rows, 2 million unchanged instruments and 8 workers, alternating with downloads; every run verified:
+
+| | Median | Slowest of 20 | Ack p99 |
+| --- | --- | --- | --- |
+| Snapshot | 32, 33, 33 | 41, 38, 41 | 6.8, 5.3, 6.2 |
+| Cut of the books, in the same runs | 105, 100, 106 | 226, 123, 133 | |
+| Download | 119, 118, 122 | 255, 152, 150 | 4.3, 3.6, 3.9 |
+
+On loopback both kinds of cut wait for the shard servers' render. Fills suffer more beside books, whose render threads share the machine at normal priority. No run without cuts was made.
+
 ## Python
 
 The HTTP stream has neither accounts nor reference data, so the Python book keeps those of its last cut, and a change of them shows as another membership digest or
