@@ -9,6 +9,7 @@ import static io.ruthven.state.Commands.createId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.Execution;
@@ -16,11 +17,13 @@ import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.OpeningPosition;
+import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Retirement;
 import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.Split;
+import io.ruthven.protocol.command.StartSharding;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.UUID;
@@ -69,6 +72,29 @@ class StateKnownIssuesTest {
         assertThatThrownBy(() -> assertThat(recordCount.get()).isLessThan(50))
                 .isInstanceOf(AssertionError.class)
                 .hasMessageFindingMatch("100\\d");
+    }
+
+    /** The sequencer applies no other command between the rows of one position. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void splitComputesABoundedNumberOfRowsInOneCommand(boolean isSharded) {
+        ShardedFixture sharded = new ShardedFixture(new StartSharding(4));
+        StateFixture state = isSharded ? sharded.state : new StateFixture();
+        for (int accountId = 1000; accountId < 6000; accountId++) {
+            state.requireApplied(
+                    new PutAccount(new Account(accountId, "holder-" + accountId, "")),
+                    Fill.of(createId("f" + accountId), accountId, STOCK, BigDecimal.ONE, BigDecimal.ONE));
+        }
+        Split split = new Split(createBackOfficeId(1, "split"), STOCK, 2, 1, "2 for 1");
+
+        Result result = isSharded ? sharded.applyWithWatches(split) : state.applyCommand(split);
+
+        int rowCount = state.getEntries(result.position()).stream()
+                .mapToInt(entry -> entry.changes().size())
+                .sum();
+        assertThatThrownBy(() -> assertThat(rowCount).isLessThanOrEqualTo(1000))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("5000");
     }
 
     @Test

@@ -1,0 +1,176 @@
+package io.ruthven.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ruthven.client.ClientSettings;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.changes.LiveBook;
+import io.ruthven.client.snapshot.BookSnapshot;
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.OpeningPosition;
+import io.ruthven.protocol.command.PutAccount;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.slice.SliceRange;
+import io.ruthven.protocol.wire.Frame;
+import io.ruthven.protocol.wire.PositionRow;
+import io.ruthven.protocol.wire.Query;
+import io.ruthven.protocol.wire.Response;
+import io.ruthven.simulator.cluster.FeedInterceptor.Alteration;
+import io.ruthven.simulator.cluster.SimulatedClient;
+import io.ruthven.simulator.cluster.SimulatedCluster;
+import io.ruthven.simulator.cluster.SimulatedShardServer;
+import io.ruthven.simulator.platform.FrameInterceptor;
+import io.ruthven.simulator.platform.FrameInterceptor.SentFrame;
+import io.ruthven.simulator.workload.ShardOperator;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Each test passes only while its bug in docs/known-issues.md exists. All durations are simulated time. */
+@Tag("known-issue")
+class ShardKnownIssuesTest {
+    private static final int SLICE_COUNT = 2;
+    private static final int INSTRUMENT_ID = 1;
+    private static final int HANDSHAKE_FRAME_COUNT = 2;
+
+    /** The feed interceptor alters only accounts with odd IDs. */
+    private static final int ACCOUNT_ID = 1;
+
+    private final Scenario scenario = new Scenario(3, SimulatedShardServer.createTopology(3, 3, SLICE_COUNT));
+    private final SimulatedCluster cluster = scenario.cluster;
+    private final List<SimulatedShardServer> servers = cluster.getShards();
+    private final RuthvenClient reader = scenario.client.getUncheckedClient();
+    private final LocalDate tradeDate = scenario.workload.getGenerator().getTradeDate();
+
+    ShardKnownIssuesTest() {
+        new ShardOperator(cluster).awaitServingShards();
+    }
+
+    @Test
+    void accountReadShowsNoWrongQuantityOfOneCopy() {
+        servers.subList(1, 3).forEach(SimulatedShardServer::kill);
+        servers.get(0).getFeedInterceptor().setAlteration(Alteration.QUANTITY);
+        scenario.submitCommand(createFill("fill", INSTRUMENT_ID, 1));
+
+        List<PositionRow> rows =
+                cluster.awaitResult(reader.readPositions(ACCOUNT_ID)).value();
+
+        assertExpectedFailure(() -> assertThat(rows.get(0).quantity()).isEqualByComparingTo("1"), "2");
+    }
+
+    /** The digests of a marker come from the same source as the changes before it. */
+    @Test
+    void instrumentReadShowsNoWrongQuantityOfASourceWithMatchingDigests() {
+        servers.subList(1, 3).forEach(SimulatedShardServer::kill);
+        imitateWrongSource(servers.get(0), Alteration.QUANTITY_AND_DIGEST);
+        scenario.submitCommand(createFill("fill", INSTRUMENT_ID, 1));
+
+        List<PositionRow> rows = cluster.awaitResult(reader.readPositions(new Query.Rows("", INSTRUMENT_ID), 0))
+                .value();
+
+        assertExpectedFailure(() -> assertThat(rows.get(0).quantity()).isEqualByComparingTo("1"), "2");
+    }
+
+    @Test
+    void snapshotShowsNoWrongAccountOfTheSourceOfItsBookAndTwoCopies() {
+        SimulatedClient worker = cluster.startClient(ClientSettings.DEFAULT);
+        FrameInterceptor wrongSource = servers.get(0).getFeedInterceptor();
+        cluster.getNetwork()
+                .setHostInterceptor(
+                        worker.getHost(),
+                        (frame, socket) -> (isFeedPage(frame) ? wrongSource : FrameInterceptor.NONE)
+                                .interceptFrame(frame, socket));
+        Cut start = cluster.awaitResult(worker.createCut("start", SliceRange.ofAll(SLICE_COUNT)))
+                .orElseThrow();
+        LiveBook book = LiveBook.start(
+                worker.getUncheckedClient(),
+                start,
+                worker.getProcess().startWorkerPool("book", 2),
+                LiveBook.Listener.NONE,
+                cluster::awaitResult);
+        cluster.runFor(Duration.ofMillis(200));
+        servers.subList(0, 2).forEach(server -> imitateWrongSource(server, Alteration.ACCOUNT_NAME));
+        scenario.submitCommand(new PutAccount(new Account(ACCOUNT_ID, "renamed", "")));
+
+        BookSnapshot snapshot = cluster.awaitResult(book.createSnapshot("run"));
+
+        assertExpectedFailure(
+                () -> assertThat(snapshot.decodeAccounts().get(0).name()).isEqualTo("renamed"), "altered");
+        cluster.runUntil("the confirmation", () -> snapshot.getConfirmation().isDone());
+        assertThat(snapshot.getConfirmation()).isCompletedExceptionally();
+    }
+
+    @Test
+    void appliedFillIsAcknowledgedWhileALaterFillOfItsFrameWaitsForRows() {
+        servers.subList(1, 3).forEach(SimulatedShardServer::kill);
+
+        CompletableFuture<Result> first = scenario.client.submitCommand(createFill("small", INSTRUMENT_ID, 1));
+        var unused = scenario.client.submitCommand(createFill("large", Integer.MAX_VALUE, 1L << 53));
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.getModel().getRowsAt(cluster.getModel().getPosition()))
+                .hasSize(1);
+        assertExpectedFailure(() -> assertThat(first.isDone()).isTrue(), "false");
+    }
+
+    /** The late reports after the pause lengthen the timeout, and a server answers no watch from before its start. */
+    @Test
+    void openingAppliesSoonAfterARestartOfCopiesThatHaveLagged() {
+        servers.forEach(server -> server.getProcess().setPaused(true));
+        CompletableFuture<Result> first = scenario.client.submitCommand(createOpening(1));
+        cluster.runFor(Duration.ofSeconds(15));
+        servers.forEach(server -> server.getProcess().setPaused(false));
+        assertThat(cluster.awaitResult(first)).matches(Result::isSuccess);
+        servers.forEach(SimulatedShardServer::kill);
+        CompletableFuture<Result> second = scenario.client.submitCommand(createOpening(2));
+        cluster.runFor(Duration.ofMillis(100));
+
+        servers.forEach(SimulatedShardServer::start);
+        new ShardOperator(cluster).awaitServingShards();
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertExpectedFailure(() -> assertThat(second.isDone()).isTrue(), "false");
+        assertThat(cluster.awaitResult(second)).matches(Result::isSuccess);
+    }
+
+    /** Gives {@code server} the feed of a replica whose change digests agree with its wrong changes. */
+    private static void imitateWrongSource(SimulatedShardServer server, Alteration alteration) {
+        server.getFeedInterceptor().dropChangeChecks();
+        server.getFeedInterceptor().setAlteration(alteration);
+    }
+
+    private static boolean isFeedPage(SentFrame frame) {
+        return frame.index() >= HANDSHAKE_FRAME_COUNT
+                && frame.senderThread().startsWith("bulk")
+                && Frame.decode(frame.bytes(), 0, frame.bytes().length).message() instanceof Response.Answer answer
+                && !answer.isLast();
+    }
+
+    private Fill createFill(String id, int instrumentId, long quantity) {
+        return Fill.of(
+                new FillId(tradeDate, 1, id), ACCOUNT_ID, instrumentId, BigDecimal.valueOf(quantity), BigDecimal.ONE);
+    }
+
+    private OpeningPosition createOpening(int accountId) {
+        return new OpeningPosition(
+                FillId.ofBackOffice(tradeDate, "opening-" + accountId),
+                accountId,
+                INSTRUMENT_ID,
+                BigDecimal.TEN,
+                BigDecimal.ONE,
+                "opening");
+    }
+
+    private static void assertExpectedFailure(ThrowingCallable assertion, String actualValue) {
+        assertThatThrownBy(assertion).isInstanceOf(AssertionError.class).hasMessageContaining(actualValue);
+    }
+}
