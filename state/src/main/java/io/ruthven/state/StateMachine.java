@@ -158,7 +158,7 @@ public final class StateMachine {
 
     /** Returns a finder through which another thread answers most retries before {@link #findDuplicates}. */
     public RetryFinder createRetryFinder() {
-        return new RetryFinder(history, completedPosition::getAcquire);
+        return new RetryFinder(history, completedPosition::getAcquire, StatelessRules::new);
     }
 
     /** Does {@link Ledger#findDuplicates} for a parsed batch that is not yet logged. Changes no state. */

@@ -2,6 +2,9 @@ package io.ruthven.state.prepare;
 
 import io.ruthven.rows.collection.Prefetch;
 import io.ruthven.state.history.KeyFilter;
+import io.ruthven.state.history.KeyProber;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The output of {@link BookingResolver} for one batch. */
@@ -12,9 +15,12 @@ final class BookingList {
     /** The hashes of the keys that apply probes and inserts. */
     private final long[] hashes;
 
+    private final ReferenceView reference;
+    private final List<PreparedAmendment> unreadAmendments = new ArrayList<>(0);
     private int hashCount;
 
-    BookingList(int commandCount, int maxHashCount, KeyFilter uncheckedKeys) {
+    BookingList(int commandCount, int maxHashCount, KeyFilter uncheckedKeys, ReferenceView reference) {
+        this.reference = reference;
         this.byCommandIndex = new PreparedBooking[commandCount];
         this.hashes = new long[maxHashCount];
         this.uncheckedKeys = uncheckedKeys;
@@ -26,6 +32,22 @@ final class BookingList {
         if (booking instanceof PreparedAmendment amendment) {
             hashes[hashCount++] = amendment.getLinkHash();
             hashes[hashCount++] = amendment.getRevisionHash();
+        }
+    }
+
+    /** Records that the original of {@code amendment} seems to be on disk. */
+    void addUnreadAmendment(PreparedAmendment amendment) {
+        unreadAmendments.add(amendment);
+    }
+
+    boolean hasUnreadOriginals() {
+        return !unreadAmendments.isEmpty();
+    }
+
+    /** Runs on a reader thread. {@code maxPosition} is as in {@link PreparedAmendment#loadOriginal}. */
+    void readOriginals(KeyProber prober, long maxPosition, BookingPlanner planner) {
+        for (PreparedAmendment amendment : unreadAmendments) {
+            amendment.loadOriginal(prober, maxPosition, 1, planner, reference);
         }
     }
 

@@ -52,7 +52,7 @@ final class BookingResolver {
         }
         long maxPosition = completedPosition.getAsLong();
         KeyFilter uncheckedKeys = prober.probeKeys(hashes, hashCount, mayBeOld);
-        BookingList bookings = new BookingList(batch.getCommandCount(), hashCount, uncheckedKeys);
+        BookingList bookings = new BookingList(batch.getCommandCount(), hashCount, uncheckedKeys, reference);
         int offset = 0;
         for (int index = 0; index < batch.getCommandCount(); index++) {
             Command command = findUndecidedCommand(batch, index);
@@ -61,6 +61,9 @@ final class BookingResolver {
                     PreparedAmendment prepared = createAmendment(amendment, offset, uncheckedKeys);
                     prepared.loadOriginal(prober, maxPosition, 0, planner, reference);
                     bookings.addBooking(index, prepared);
+                    if (prepared.getOriginal() == null && prober.needsRead(prepared.getOriginalHash())) {
+                        bookings.addUnreadAmendment(prepared);
+                    }
                 }
                 offset += AMENDMENT_KEY_COUNT;
             } else if (command instanceof OpeningPosition opening) {

@@ -3,11 +3,12 @@ package io.ruthven.state.prepare;
 import io.ruthven.state.history.FillHistory;
 import java.util.ArrayDeque;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * The third stage of the pipeline. It answers the fills that have the bytes of an applied, unamended fill of an open
- * date. Admission discards an answer that an earlier command of its client may change. Whatever it misses is left to the sequencer. One thread
- * uses an instance at a time.
+ * date. Admission discards an answer that an earlier command of its client may change. It also reads the originals of
+ * amendments from disk. Whatever it misses is left to the sequencer. One thread uses an instance at a time.
  */
 public final class RetryFinder {
     /** More lookups than these would delay the caller's other connections, so a reader does them even in memory. */
@@ -15,6 +16,7 @@ public final class RetryFinder {
 
     private final FillHistory history;
     private final LongSupplier completedPosition;
+    private final Supplier<BookingPlanner> plannerFactory;
     private final RetryMatcher inlineMatcher;
     /** Shared by the reader threads, under its lock. */
     private final ArrayDeque<RetryMatcher> idleMatchers = new ArrayDeque<>();
@@ -25,7 +27,8 @@ public final class RetryFinder {
     private boolean[] mayBeNew = new boolean[PreparedBatch.MAX_COMMAND_COUNT];
 
     /** {@code completedPosition} is thread-safe, and returns a position up to which the history has every record. */
-    public RetryFinder(FillHistory history, LongSupplier completedPosition) {
+    public RetryFinder(FillHistory history, LongSupplier completedPosition, Supplier<BookingPlanner> plannerFactory) {
+        this.plannerFactory = plannerFactory;
         this.history = history;
         this.completedPosition = completedPosition;
         this.inlineMatcher = new RetryMatcher(history, completedPosition);
@@ -37,13 +40,15 @@ public final class RetryFinder {
      */
     public boolean answerRetries(PreparedBatch batch, Runnable onDone) {
         int deferredCount = answerFromMemory(batch);
-        if (deferredCount > 0) {
+        BookingList bookings = batch.getResolution().bookings;
+        boolean needsReader = deferredCount > 0 || (bookings != null && bookings.hasUnreadOriginals());
+        if (needsReader) {
             ReadTask task =
                     tasks.isEmpty() || tasks.getFirst().isRunning ? new ReadTask(batch, onDone) : tasks.removeFirst();
             tasks.addLast(task);
             task.start(batch, deferredCount, onDone);
         }
-        return deferredCount == 0;
+        return !needsReader;
     }
 
     /** Returns a log position whose state every later lookup includes. */
@@ -121,6 +126,10 @@ public final class RetryFinder {
             }
             for (int i = 0; i < commandCount; i++) {
                 matcher.answerRetry(batch, commands[i], commandCount - i);
+            }
+            BookingList bookings = batch.getResolution().bookings;
+            if (bookings != null && bookings.hasUnreadOriginals()) {
+                bookings.readOriginals(matcher.prober, completedPosition.getAsLong(), plannerFactory.get());
             }
             returnMatcher(matcher);
             Runnable callback = onDone;
