@@ -148,6 +148,9 @@ final class Session extends RequestSession {
     private void handleSubmission(long requestId, SubmitHeader request, int cost) {
         submitterPeriod = owner.submitters.recordSubmission(submitterPeriod, owner.clock.getMonotonicNs());
         owner.codec.setContended(owner.submitters.getMaxIntervalMicros() > 0);
+        if (owner.codec.isOverloaded()) {
+            owner.submitters.recordOverload();
+        }
         RequestConnection route = forwarder == null ? null : forwarder.selectRoute(request);
         if (route == null) {
             submissions.addSubmission(requestId, request, frameReader, cost);

@@ -13,9 +13,16 @@ final class SubmitterCount {
     /** At the limit a loop gets 10,000 frames a second, which take about a fifth of its time with TLS. */
     private static final int MICROS_PER_SESSION = 100;
 
+    /** An overloaded leader needs the time for commands. Clients use the higher limit only while their frames queue. */
+    private static final int OVERLOAD_MICROS_PER_SESSION = 400;
+
+    /** The higher limit ends the overload, so it must outlast it. */
+    private static final int OVERLOAD_PERIOD_COUNT = 10;
+
     private static final int MAX_INTERVAL_MICROS = 200_000;
 
     private long period = NO_PERIOD;
+    private long overloadEndPeriod = NO_PERIOD;
     private int currentCount;
     private int previousCount;
 
@@ -31,9 +38,15 @@ final class SubmitterCount {
         return period;
     }
 
+    /** Reports that commands wait for the preparation window, in the period of the latest submission. */
+    void recordOverload() {
+        overloadEndPeriod = period + OVERLOAD_PERIOD_COUNT;
+    }
+
     /** Returns the longest interval that a client should leave between two frames; 0 with few sessions. */
     int getMaxIntervalMicros() {
         int count = Math.max(currentCount, previousCount);
-        return Math.min(MAX_INTERVAL_MICROS, (count - count % SESSIONS_PER_STEP) * MICROS_PER_SESSION);
+        int microsPerSession = period < overloadEndPeriod ? OVERLOAD_MICROS_PER_SESSION : MICROS_PER_SESSION;
+        return Math.min(MAX_INTERVAL_MICROS, (count - count % SESSIONS_PER_STEP) * microsPerSession);
     }
 }

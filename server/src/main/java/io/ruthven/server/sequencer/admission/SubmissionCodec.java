@@ -85,6 +85,11 @@ public final class SubmissionCodec {
         this.isContended = isContended;
     }
 
+    /** Returns whether many sessions submit more commands than the loop may have in preparation. */
+    public boolean isOverloaded() {
+        return contentionWindow.isExhausted();
+    }
+
     /** Runs on the sequencer, which itself resolves the batches that arrive while {@code state} is null. */
     void setState(@Nullable StateMachine state) {
         stages = state == null ? null : new Stages(state.createResolver(), state.createRetryFinder());
