@@ -15,6 +15,14 @@ import io.ruthven.protocol.Slabs;
  *     runs in the index files, which saves 2 bytes per entry and costs two more disk reads per key found
  */
 public record HistorySettings(long cacheBytes, int bufferBytes, int memtableSlotCount, long maxBlockPointerCount) {
+    private static final long MIN_CONVERSION_ENTRY_COUNT = 1L << 27;
+
+    /** The conversion to run pointers re-encodes the table. See journal/bugs/index-merge-pauses-apply.md. */
+    private static final long MAX_CONVERSION_ENTRY_COUNT = 1L << 29;
+
+    /** Entries with block pointers have 6 bytes each, and may take a sixth of the heap. */
+    private static final int HEAP_BYTES_PER_BLOCK_POINTER = 36;
+
     /** A buffer and its array header together fit 8 MiB of garbage collector regions. */
     public static final HistorySettings DEFAULT = new HistorySettings(256L << 20, (8 << 20) - BLOCK_BYTES, 1 << 22);
 
@@ -37,11 +45,18 @@ public record HistorySettings(long cacheBytes, int bufferBytes, int memtableSlot
 
     /** Uses block pointers up to 134 million entries. There the buckets double, so the table is re-encoded anyway. */
     public HistorySettings(long cacheBytes, int bufferBytes, int memtableSlotCount) {
-        this(cacheBytes, bufferBytes, memtableSlotCount, (1L << 27) - 1);
+        this(cacheBytes, bufferBytes, memtableSlotCount, MIN_CONVERSION_ENTRY_COUNT - 1);
     }
 
     public HistorySettings withCacheBytes(long byteCount) {
         return new HistorySettings(byteCount, bufferBytes, memtableSlotCount, maxBlockPointerCount);
+    }
+
+    /** Keeps block pointers up to 268 million entries if {@code heapBytes} is at least 9 GiB, and 537 million from 18 GiB. */
+    public HistorySettings withBlockPointersForHeap(long heapBytes) {
+        long entryCount = Long.highestOneBit(heapBytes / HEAP_BYTES_PER_BLOCK_POINTER);
+        entryCount = Math.max(MIN_CONVERSION_ENTRY_COUNT, Math.min(entryCount, MAX_CONVERSION_ENTRY_COUNT));
+        return new HistorySettings(cacheBytes, bufferBytes, memtableSlotCount, entryCount - 1);
     }
 
     /** Returns the size of each range of {@link DiskFillHistory#openParallelCursors}: 512 KiB by default. */

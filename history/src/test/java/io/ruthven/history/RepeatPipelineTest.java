@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
@@ -64,6 +65,32 @@ class RepeatPipelineTest {
         }
 
         assertThat(originals).hasSizeGreaterThan(5000);
+    }
+
+    @Test
+    void readsTheOriginalOfAnAmendmentFromDiskBeforeTheSequencerGetsIt() {
+        applyCommand(new Genesis(new UUID(1, 1), 42, StateMachine.VERSION));
+        applyCommand(new PutAccount(new Account(1, "A", "")));
+        applyCommand(new PutInstrument(new Instrument(1, "S", ONE)));
+        LocalDate date = LocalDate.of(2026, 3, 2);
+        for (int number = 0; number < 2000; number++) {
+            applyCommand(Fill.of(new FillId(date, 1, "fill-" + number), 1, 1, ONE, ONE));
+            fixture.scheduler.runUntilIdle();
+        }
+        Cancel cancel = new Cancel(new FillId(date, 1, "cancel"), new FillId(date, 1, "fill-0"));
+        PreparedBatch batch = new PreparedBatch();
+        new BatchParser().parseBatch(new ByteReader(cancel.toBytes()), batch);
+        machine.createResolver().resolveBatch(batch);
+        AtomicBoolean hasCalledBack = new AtomicBoolean();
+
+        assertThat(retryFinder.answerRetries(batch, () -> hasCalledBack.set(true))).isFalse();
+        fixture.scheduler.runUntilIdle();
+
+        assertThat(hasCalledBack).isTrue();
+        assertThat(machine.findDuplicates(batch)).isCompleted();
+        machine.applyBatch(batch, "");
+        assertThat(batch.getStatus(0)).isEqualTo(Status.APPLIED);
+        assertThat(applyCommand(cancel).status()).isEqualTo(Status.DUPLICATE);
     }
 
     private void submitRun(FillResolver resolver, List<Fill> fills) {

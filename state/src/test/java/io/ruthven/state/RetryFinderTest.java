@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.state.booking.trade.StatelessRules;
 import io.ruthven.state.prepare.PreparedBatch;
 import io.ruthven.state.prepare.RetryFinder;
 import java.util.Optional;
@@ -38,7 +39,7 @@ class RetryFinderTest {
 
     @Test
     void ignoresAnOriginalWhoseCommandIsStillBeingApplied() {
-        assertThat(findAnswer(new RetryFinder(fixture.history, () -> position - 1), fill))
+        assertThat(findAnswer(new RetryFinder(fixture.history, () -> position - 1, StatelessRules::new), fill))
                 .isEmpty();
     }
 
