@@ -53,10 +53,16 @@ route: from about 0.25 to 0.8 s with 1,000 gateways. The threshold of block poin
 | --- | --- | --- | --- | --- | --- |
 | Before | 875,000 | 151 to 610 | 69 to 86 | 7.8 | 51 to 54 |
 | The three changes | 1,000,000 | 76 to 98 | 4.3 to 4.9 | 0.8 | 5.8 to 6.0 |
-PINROW
+| ... and a core for the sequencer, with `taskset` | 1,000,000 | 43 to 50 | 0.21 to 0.22 | 0.4 | 3.7 to 4.1 |
+| The three changes, again | 983,000 | 89 to 119 | 4.9 to 18 | 8.5 | 5.7 to 8.3 |
+
+The rows are in the order of the runs. The logs of the last were not kept, so its gap of 8.5 s is unexplained.
+
 ## What stands in the way
 
-- The headroom is about 10% on these machines. A slower period of 40 s left the busy gateways 5 s behind, so the target for p99 is not met.
+- Without a core for the sequencer the headroom is 0 to 15% on these machines. A slower period leaves the busy gateways seconds behind, so the target for p99 is not met.
+- **That core is the next step.** The run had the sequencer on CPU 2, the log writer where it was, and every other thread of each voter on the other seven CPUs.
+  It is one run, between two far worse ones. The product must also handle threads that start later, and several replicas on one machine.
 - **The drop with run pointers is postponed from 2 to 9 minutes of this traffic, not removed.** Recent IDs need block pointers of their own in an index of
   any size ([id-index-tiers](id-index-tiers.md)), or the leader must log each original so that followers read none.
 - Not changed: TLS and `write` for the followers are 10% of the sequencer, `MarksRestorer.findRefusal` 3% and `pollDateChanges` 2%. `slow_link` did not recur.

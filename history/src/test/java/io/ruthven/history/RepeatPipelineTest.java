@@ -83,7 +83,8 @@ class RepeatPipelineTest {
         machine.createResolver().resolveBatch(batch);
         AtomicBoolean hasCalledBack = new AtomicBoolean();
 
-        assertThat(retryFinder.answerRetries(batch, () -> hasCalledBack.set(true))).isFalse();
+        assertThat(retryFinder.answerRetries(batch, () -> hasCalledBack.set(true)))
+                .isFalse();
         fixture.scheduler.runUntilIdle();
 
         assertThat(hasCalledBack).isTrue();

@@ -61,8 +61,10 @@ public record ReplicaSettings(
                 parseThreads(values, coreCount, hasCpuQuota),
                 LogSettings.DEFAULT,
                 parseStore(values),
-                HistorySettings.DEFAULT.withBlockPointersForHeap(Runtime.getRuntime().maxMemory()).withCacheBytes(
-                        values.takeMebibytes("history_cache_mb", clamp(heapMebibytes / 8, 16, 256), 16)),
+                HistorySettings.DEFAULT
+                        .withBlockPointersForHeap(Runtime.getRuntime().maxMemory())
+                        .withCacheBytes(
+                                values.takeMebibytes("history_cache_mb", clamp(heapMebibytes / 8, 16, 256), 16)),
                 PositionSettings.createDefault(
                         values.takeInt("shards", clamp(coreCount * 3 / 8, 1, 4), 1, PositionSettings.MAX_SHARD_COUNT)),
                 CutSettings.createDefault(values.takeInt("render_threads", clamp(coreCount / 2, 1, 8), 1, 64)),
