@@ -2,6 +2,7 @@ package io.ruthven.cli.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ruthven.cli.framework.Polling;
 import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.cli.testing.ClusterFixture;
 import io.ruthven.cli.testing.CommandResult;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -57,7 +59,7 @@ class RebookingArchiveTest {
         loadFills(row).assertExitStatus(0);
         runEndOfDay("2026-03-03");
         runEndOfDay("2026-03-04");
-        cluster.runJson("history", "delete", "--through-date=2026-03-03");
+        deleteHistory("2026-03-03");
 
         String extracts = "--extracts=" + directory.resolve("eod");
         loadFills(row, OPTION, extracts).assertExitStatus(0);
@@ -96,7 +98,7 @@ class RebookingArchiveTest {
         cluster.runJson(
                 "eod", "--trade-date=2026-03-06", "--confirm", "--output-directory", directory.resolve("other"));
         runEndOfDay("2026-04-30");
-        cluster.runJson("history", "delete", "--through-date=2026-04-30");
+        deleteHistory("2026-04-30");
 
         assertThat(loadFills(row, OPTION, "--extracts=" + directory.resolve("eod"))
                         .assertExitStatus(1)
@@ -124,6 +126,15 @@ class RebookingArchiveTest {
 
     private CommandResult loadFills(String rows, Object... options) {
         return cluster.loadCsv("fills", HEADER + rows, options);
+    }
+
+    /** The history stays readable until the next checkpoint is written. */
+    private void deleteHistory(String date) {
+        cluster.runJson("history", "delete", "--through-date=" + date);
+        assertThat(Polling.waitUntil(
+                        Duration.ofMinutes(1),
+                        () -> loadFills(SENT_ROWS, OPTION).err().contains("pass --extracts")))
+                .isTrue();
     }
 
     private void runEndOfDay(String date) {
