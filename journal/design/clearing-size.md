@@ -74,3 +74,50 @@ The ten busy ones got a third of theirs, and fell 84 s behind.
 - **The last worker is as late as the last raw stream.** A few receivers have slow links or stolen cores, and their slices cannot move. On these machines no download reaches 1 s for the slowest of 20.
   A live book avoids the transfer.
 - The cause of the slowest cut, 4.4 s with over a tenth of the workers late, is unknown.
+
+## Third run: live books
+
+Commit 7dd36db8, with the changes of [clearing-traffic](clearing-traffic.md), on another 52 machines. Every row of every snapshot and cut was verified, and 135 million
+acknowledgements. No snapshot fell back to a download. The load took 248 s. One voter lost 4.5 cores to its host, gave up the leadership during the load, and never caught up.
+
+**It sustained 912,000 of 1 million fills/s, so these times do not count either.** Processes without a busy gateway had p50 / p99 of about 150 / 330, two of them a p99 of 5,000 and 6,600.
+Six of the ten busy gateways fell 43 to 51 s behind. During the burst the cluster booked 1.7 million/s.
+
+| Phase; median of the 16 cuts that all processes measured | Half | 90% | Last | Last, in the slowest of 15 |
+| --- | --- | --- | --- | --- |
+| Marker received by the shard servers | 70 | 83 | 86 | |
+| Earlier changes applied | 76 | 88 | 108 | |
+| **Snapshot verified** | 108 | 136 | 178 | 256 |
+| Rendered by the shard servers | 185 | 245 | 325 | |
+| Reports logged | 517 | 647 | 672 | |
+| **The book's cut verified** | 579 | 592 | 709 | 918 |
+
+In the sixteenth, one process made its request 6.4 s late, so it counts as 6,442 and 6,633; from that request it took under 300 and 800. Its acknowledgements were late too.
+Neither its collector nor its machine paused, and the cause is unknown. The cuts at the two ends of the period, which only some processes measured, took up to 308 and 1,473.
+
+| Median machine, until 90% had their cut | User cores | Kernel | Idle | Stolen (highest) |
+| --- | --- | --- | --- | --- |
+| Voter | 2.3 | 1.9 | 1.3 | 0.4 (4.5) |
+| Shard server | 1.3 | 0.3 | 6.2 | 0.1 (2.4) |
+| Workers | 1.4 | 0.7 | 5.8 | 0.1 (1.4) |
+
+**The overloaded leader is most of both figures**: the request takes 70 ms to become a marker, and the reports wait 330 ms for their commit. At 250,000 fills/s [the baseline](sharded-baseline.md) needed about 10 for each.
+Without those waits a snapshot would take about 120 and a cut about 400; that is an estimate.
+
+## What stands in the way
+
+1. The leader's sequencer. It needs a core of its own and less work per frame; see [clearing-traffic](clearing-traffic.md).
+2. Slice reports queue like fills, although a cut waits for them. They could be admitted first.
+3. For downloads, the slowest receiver's link.
+
+## The brief's size, unsharded
+
+Commit 2346daf9, whose cuts have format 2, alternating with 4d49d120; 30 s and 20 cuts each, all verified.
+
+| | 0.3.0 | This | 0.3.0 | This | 0.3.0 | This |
+| --- | --- | --- | --- | --- | --- | --- |
+| Waiting for the host, CPU-seconds | 48 | 11 | 70 | 18 | 71 | 50 |
+| Ack p50 / p99 | 0.95 / 3.8 | 0.92 / 2.6 | 1.18 / 4.8 | 1.19 / 4.5 | 1.12 / 4.7 | 1.02 / 3.1 |
+| Cut: median; slowest | 22; 37 | 18; 31 | 24; 40 | 25; 52 | 28; 54 | 24; 37 |
+
+The median of each figure is below that of 0.3.0, but the host disturbed 0.3.0 more.
