@@ -7,6 +7,7 @@ import statistics
 import subprocess
 import time
 from collections.abc import Callable
+from functools import partial
 from http.client import HTTPConnection
 from pathlib import Path
 
@@ -55,13 +56,13 @@ def main() -> None:
     client = __import__("ruthven").Client() if importlib.util.find_spec("ruthven") else None
     for name, repeat_count, parameter, option, arguments in READS:
         figures = {
-            "http": measure_median(repeat_count, lambda: send_request(f"/v1/positions?{parameter}")),
-            "json": measure_median(3, lambda: run_command(option, "--json")),
-            "text": measure_median(1, lambda: run_command(option)),
+            "http": measure_median(repeat_count, partial(send_request, f"/v1/positions?{parameter}")),
+            "json": measure_median(3, partial(run_command, option, "--json")),
+            "text": measure_median(1, partial(run_command, option)),
         }
         CONNECTION.close()
         if client:
-            figures["python"] = measure_median(repeat_count, lambda: client.read_positions(**arguments))
+            figures["python"] = measure_median(repeat_count, partial(client.read_positions, **arguments))
         print(f"{name}:", *(f"{interface} {figure}" for interface, figure in figures.items()))
     position = json.loads(send_request("/v1/cuts", "{}"))["position"]
     print("cut: http", measure_median(3, lambda: send_request(f"/v1/cuts/{position}")), end=" ")

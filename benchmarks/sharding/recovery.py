@@ -43,7 +43,8 @@ def write_inputs(directory: Path, account_count: int, fill_count: int) -> None:
     for name, program in programs.items():
         with (directory / f"{name}.csv").open("w") as output:
             processes.append(subprocess.Popen(["awk", f"BEGIN {{ {program} }}"], stdout=output))
-    if any([process.wait() for process in processes]):
+    exit_statuses = [process.wait() for process in processes]
+    if any(exit_statuses):
         raise RuntimeError("awk has failed")
 
 
