@@ -7,12 +7,16 @@ import io.ruthven.cli.testing.ClusterFixture;
 import io.ruthven.cli.testing.CommandResult;
 import io.ruthven.client.HistoryToken;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -50,16 +54,32 @@ class DeploymentTest {
         cluster.runJson("backup", "--output-directory", directory.resolve("backup"));
 
         for (String name : List.of("cluster/replica-1/log", "cluster/replica-1/history", "extract", "backup")) {
-            try (Stream<Path> paths = Files.walk(directory.resolve(name))) {
-                assertThat(paths.filter(path ->
-                                Files.isRegularFile(path) && path.toFile().length() > 0))
-                        .as(name)
-                        .isNotEmpty()
-                        .allSatisfy(
-                                file -> assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
-                                        .isEqualTo("rw-------"));
+            assertThat(readPermissionsOfNonEmptyFiles(directory.resolve(name)))
+                    .as(name)
+                    .isNotEmpty()
+                    .allSatisfy((file, permissions) ->
+                            assertThat(permissions).as("%s", file).isEqualTo("rw-------"));
+        }
+    }
+
+    /** Omits a file that the running replica renames or deletes between the listing and the read of its attributes. */
+    private static Map<Path, String> readPermissionsOfNonEmptyFiles(Path root) throws IOException {
+        Map<Path, String> permissionsByFile = new TreeMap<>();
+        try (DirectoryStream<Path> paths = Files.newDirectoryStream(root)) {
+            for (Path path : paths) {
+                try {
+                    PosixFileAttributes attributes = Files.readAttributes(path, PosixFileAttributes.class);
+                    if (attributes.isDirectory()) {
+                        permissionsByFile.putAll(readPermissionsOfNonEmptyFiles(path));
+                    } else if (attributes.isRegularFile() && attributes.size() > 0) {
+                        permissionsByFile.put(path, PosixFilePermissions.toString(attributes.permissions()));
+                    }
+                } catch (NoSuchFileException ignored) {
+                    // The file no longer has this name.
+                }
             }
         }
+        return permissionsByFile;
     }
 
     @Test
