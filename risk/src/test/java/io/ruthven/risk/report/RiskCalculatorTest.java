@@ -14,6 +14,7 @@ import io.ruthven.risk.scenario.MarketData;
 import io.ruthven.risk.scenario.MarketDataFiles;
 import io.ruthven.risk.scenario.MissingDataException;
 import io.ruthven.risk.scenario.SplitHistory;
+import io.ruthven.risk.valuation.ExactFactors;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -204,7 +205,7 @@ class RiskCalculatorTest {
     @Test
     void exactSumSpillsBeforeItOverflows() {
         BigDecimal largest = BigDecimal.valueOf(Long.MAX_VALUE);
-        ExactFactors.Sum sum = new ExactFactors(new BigDecimal[] {largest}, 0).startSum();
+        ExactFactors.Sum sum = new ExactFactors(new BigDecimal[] {largest}).startSum();
         for (int i = 0; i < 10; i++) {
             sum.addProduct(Long.MIN_VALUE, 0);
         }

@@ -1,0 +1,71 @@
+package io.ruthven.risk.valuation;
+
+import java.math.BigDecimal;
+
+/** The exact profit and exposure of a set of rows, which can change. Instruments are indexes of the {@link UnitValues}. */
+public final class RowSums {
+    private final ExactFactors quantityValues;
+    private final ExactFactors.Sum cash;
+
+    /** Indexing by sign avoids a branch that would be mispredicted on every other row. */
+    private final ExactFactors.Sum[] exposuresBySign;
+
+    public RowSums(UnitValues values) {
+        quantityValues = values.quantityValues;
+        cash = values.cashValues.startSum();
+        exposuresBySign = new ExactFactors.Sum[] {quantityValues.startSum(), quantityValues.startSum()};
+    }
+
+    public void addRow(int instrument, long quantity, long cashHigh, long cashLow) {
+        cash.addProduct(cashHigh, cashLow, instrument);
+        selectExposure(instrument, quantity).addProduct(quantity, instrument);
+    }
+
+    /** Undoes {@link #addRow}. */
+    public void removeRow(int instrument, long quantity, long cashHigh, long cashLow) {
+        cash.subtractProduct(cashHigh, cashLow, instrument);
+        selectExposure(instrument, quantity).subtractProduct(quantity >> 63, quantity, instrument);
+    }
+
+    /** {@code other} has the same unit values. */
+    public void addSums(RowSums other) {
+        cash.addSum(other.cash);
+        exposuresBySign[0].addSum(other.exposuresBySign[0]);
+        exposuresBySign[1].addSum(other.exposuresBySign[1]);
+    }
+
+    public void clear() {
+        cash.clear();
+        exposuresBySign[0].clear();
+        exposuresBySign[1].clear();
+    }
+
+    public BigDecimal computeProfit() {
+        return computeNetExposure().add(cash.toBigDecimal());
+    }
+
+    public BigDecimal computeNetExposure() {
+        return exposuresBySign[0].toBigDecimal().add(exposuresBySign[1].toBigDecimal());
+    }
+
+    public BigDecimal computeGrossExposure() {
+        return exposuresBySign[0].toBigDecimal().subtract(exposuresBySign[1].toBigDecimal());
+    }
+
+    /** Like the other estimates, it has a relative error below 2^-50, or is NaN. It allocates nothing. */
+    public double estimateCash() {
+        return cash.estimateSum();
+    }
+
+    public double estimatePositiveExposure() {
+        return exposuresBySign[0].estimateSum();
+    }
+
+    public double estimateNegativeExposure() {
+        return exposuresBySign[1].estimateSum();
+    }
+
+    private ExactFactors.Sum selectExposure(int instrument, long quantity) {
+        return exposuresBySign[(int) ((quantity ^ quantityValues.getSign(instrument)) >>> 63)];
+    }
+}
