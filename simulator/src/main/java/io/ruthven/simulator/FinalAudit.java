@@ -103,7 +103,7 @@ public final class FinalAudit {
             throw new AssertionError("no progress: the list of cuts is unavailable at " + replica);
         }
         for (long position : model.getCutPositions()) {
-            if (cluster.awaitResult(client.fetchCut(position)).isEmpty() && !model.mayBeUnavailable(position)) {
+            if (cluster.awaitResult(client.fetchCut(position)).isEmpty() && !model.mayBeExpired(position)) {
                 throw new AssertionError("no progress: retained cut " + position + " is unavailable at " + replica);
             }
         }

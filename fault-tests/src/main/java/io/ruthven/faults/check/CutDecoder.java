@@ -29,13 +29,12 @@ public final class CutDecoder {
     /** The bytes of each slice's piece, with which a file of format 2 ends. */
     private final List<ByteBuffer> slicePieces = new ArrayList<>();
 
-    /** Throws {@link IllegalArgumentException} unless the lengths, checksums and row count agree. */
-    CutDecoder(byte[] bytes) {
+    /** Throws {@link IllegalArgumentException} unless the format is the requested one, and the lengths, checksums and row count agree. */
+    CutDecoder(byte[] bytes, int formatVersion) {
         ByteBuffer file = ByteBuffer.wrap(bytes);
         requireValid(takeBytes(file, 8).equals(US_ASCII.encode("RUTHVCUT")), "magic number");
         ByteBuffer prefix = takeBytes(file, 24);
-        int formatVersion = prefix.getInt();
-        requireValid(formatVersion == 1 || formatVersion == 2, "format version");
+        requireValid(prefix.getInt() == formatVersion, "format version; expected " + formatVersion);
         int partCountOrSlices = prefix.getInt();
         position = prefix.getLong();
         if (formatVersion == 1) {
@@ -57,7 +56,7 @@ public final class CutDecoder {
 
     /** Returns the digest that a file of format 2 would have with other parts for some slices. */
     public static String computeDigest(byte[] bytes, Map<Integer, List<byte[]>> partsBySlice) {
-        List<ByteBuffer> pieces = new CutDecoder(bytes).slicePieces;
+        List<ByteBuffer> pieces = new CutDecoder(bytes, 2).slicePieces;
         MessageDigest digest = createSha256();
         digest.update(
                 bytes,

@@ -53,8 +53,9 @@ public record History(
      * The first download of a cut.
      *
      * @param observedPosition the highest position that any client had seen before the request
+     * @param formatVersion as requested
      */
-    public record Cut(long observedPosition, long position, byte[] bytes) {}
+    public record Cut(long observedPosition, long position, int formatVersion, byte[] bytes) {}
 
     /** A later download of a cut from one replica, with the {@link CutDecoder#computeDigest} of its bytes. */
     public record Refetch(int replicaId, long position, String digest) {}
@@ -66,7 +67,10 @@ public record History(
     public record CutTime(long position, Instant requestTime, Instant logTime, Instant responseTime) {}
 
     /** A cut file that must hold the rows at {@code position}: a past cut, or that of an end of day or a restored backup. */
-    public record Extract(String origin, long position, byte[] bytes) {}
+    public record Extract(String origin, long position, int formatVersion, byte[] bytes) {
+        public static final String END_OF_DAY = "end of day";
+        public static final String PAST_CUT = "past cut";
+    }
 
     /** The fill IDs that were booked for a closed date and those in its archive, both in log order. */
     public record Archive(List<String> bookedIds, List<String> archivedIds) {}

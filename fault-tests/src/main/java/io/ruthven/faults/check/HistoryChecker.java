@@ -106,7 +106,7 @@ public final class HistoryChecker {
 
     private void replayLog() {
         History.Cut initialCut = history.cuts().get(0);
-        new CutDecoder(initialCut.bytes()).streamRows().forEach(model::addChange);
+        new CutDecoder(initialCut.bytes(), initialCut.formatVersion()).streamRows().forEach(model::addChange);
         int[] log = rebuildLog(
                 initialCut.position(),
                 history.cuts().get(history.cuts().size() - 1).position());
@@ -179,7 +179,7 @@ public final class HistoryChecker {
             violations.addViolation(Kind.STALE_CUT, name + " was requested after position " + cut.observedPosition());
         }
         try {
-            CutDecoder decoder = new CutDecoder(cut.bytes());
+            CutDecoder decoder = new CutDecoder(cut.bytes(), cut.formatVersion());
             if (decoder.getPosition() != cut.position()) {
                 violations.addViolation(Kind.MALFORMED_CUT, name + " has the manifest of " + decoder.getPosition());
             }
@@ -191,8 +191,16 @@ public final class HistoryChecker {
 
     private void checkExtract(History.Extract extract) {
         String name = extract.origin() + " at " + extract.position();
+        // A past cut has the format of an end of day at its position.
+        int formatVersion = history.extracts().stream()
+                .filter(other -> other.position() == extract.position()
+                        && other.origin().equals(History.Extract.END_OF_DAY)
+                        && extract.origin().equals(History.Extract.PAST_CUT))
+                .findFirst()
+                .orElse(extract)
+                .formatVersion();
         try {
-            compareRows(Kind.WRONG_EXTRACT, name, new CutDecoder(extract.bytes()));
+            compareRows(Kind.WRONG_EXTRACT, name, new CutDecoder(extract.bytes(), formatVersion));
         } catch (IllegalArgumentException e) {
             violations.addViolation(Kind.MALFORMED_CUT, name + ": " + e.getMessage());
         }

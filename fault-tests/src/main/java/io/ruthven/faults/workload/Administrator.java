@@ -9,6 +9,8 @@ import io.ruthven.client.HistoryToken;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.changes.ChangeSubscription;
 import io.ruthven.faults.check.History;
+import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
 import java.io.IOException;
@@ -93,8 +95,9 @@ final class Administrator {
         isEndOfDayComplete = result.isPresent();
         result.ifPresent(manifest -> {
             recordExtract(
-                    "end of day",
+                    History.Extract.END_OF_DAY,
                     manifest.required("position").asLong(),
+                    CreateCut.FORMAT_VERSION,
                     getExtractDirectory().resolve("positions.cut"));
             List<Integer> unfinishedSources = manifest.path("unfinished_sources")
                     .valueStream()
@@ -127,7 +130,7 @@ final class Administrator {
                         List.of("cut", "create", configOption, "--at-position=" + position, "--output=" + file))
                 .isPresent();
         if (isCreated) {
-            recordExtract("past cut", position, file);
+            recordExtract(History.Extract.PAST_CUT, position, CutRoot.FORMAT_VERSION, file);
         }
         return isCreated;
     }
@@ -169,7 +172,7 @@ final class Administrator {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        recordExtract("restored backup", backupPosition, file);
+        recordExtract("restored backup", backupPosition, CutRoot.FORMAT_VERSION, file);
     }
 
     private void recordRestoredChanges(Path configFile, HistoryToken oldToken, ChangeSubscription range) {
@@ -220,9 +223,9 @@ final class Administrator {
         return Optional.of(JsonMapper.shared().readTree(output.toString()));
     }
 
-    private void recordExtract(String origin, long position, Path file) {
+    private void recordExtract(String origin, long position, int formatVersion, Path file) {
         try {
-            recorder.extracts.add(new History.Extract(origin, position, Files.readAllBytes(file)));
+            recorder.extracts.add(new History.Extract(origin, position, formatVersion, Files.readAllBytes(file)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

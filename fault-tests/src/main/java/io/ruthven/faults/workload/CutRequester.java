@@ -4,6 +4,7 @@ import io.ruthven.client.cut.CutClient;
 import io.ruthven.faults.check.CutDecoder;
 import io.ruthven.faults.check.History;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutRoot;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,15 +17,16 @@ import java.util.function.Function;
 
 /** Takes or downloads cuts through one client and records their bytes. Calls block, and return false on failure. */
 record CutRequester(int replicaId, CutClient client, Recorder recorder) {
+    /** Takes a cut in the default format. */
     boolean takeCut() {
-        return takeCut(requestId -> client.createCut(requestId, ""));
+        return takeCut(CutRoot.FORMAT_VERSION, requestId -> client.createCut(requestId, ""));
     }
 
-    boolean takeCut(Function<String, CompletableFuture<Cut>> cutFactory) {
+    boolean takeCut(int formatVersion, Function<String, CompletableFuture<Cut>> cutFactory) {
         long observedPosition = recorder.observedPosition.get();
         Instant requestTime = Instant.now();
         try (Cut cut = cutFactory.apply(UUID.randomUUID().toString()).join()) {
-            recorder.cuts.add(new History.Cut(observedPosition, cut.getPosition(), copyBytes(cut)));
+            recorder.cuts.add(new History.Cut(observedPosition, cut.getPosition(), formatVersion, copyBytes(cut)));
             recorder.observedPosition.accumulate(cut.getPosition());
             recorder.cutTimes.add(new History.CutTime(
                     cut.getPosition(),

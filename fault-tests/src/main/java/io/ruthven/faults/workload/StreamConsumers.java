@@ -6,6 +6,7 @@ import io.ruthven.client.changes.ChangeSubscription;
 import io.ruthven.client.changes.LiveBook;
 import io.ruthven.faults.check.Script;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutRoot;
 import java.time.Duration;
 import java.util.Map;
 import java.util.SortedMap;
@@ -50,7 +51,7 @@ final class StreamConsumers {
             recorder.recordRead(name, 0, accountId, book.readPositions(accountId));
         });
         CutRequester requester = new CutRequester(ClientSettings.ANY_REPLICA, client.getCutClient(), recorder);
-        activities.startActivity(cutInterval, () -> requester.takeCut(requestId -> book.createCut(requestId, "")));
+        activities.startActivity(cutInterval, () -> requester.takeCut(CutRoot.FORMAT_VERSION, requestId -> book.createCut(requestId, "")));
     }
 
     SortedMap<String, Long> getPositions() {

@@ -79,10 +79,10 @@ class HistoryCheckerTest {
 
     @Test
     void detectsAnExtractOfAnotherPosition() {
-        extracts.add(new History.Extract("backup", cut.position(), cut.bytes()));
+        extracts.add(new History.Extract("backup", cut.position(), 2, cut.bytes()));
         assertThat(findViolations()).isEmpty();
 
-        extracts.add(new History.Extract("backup", cuts.get(0).position(), cut.bytes()));
+        extracts.add(new History.Extract("backup", cuts.get(0).position(), 2, cut.bytes()));
         assertThat(findViolations()).containsExactly(Kind.WRONG_EXTRACT);
     }
 
@@ -246,27 +246,33 @@ class HistoryCheckerTest {
 
     @Test
     void detectsATruncatedCut() {
-        cuts.set(1, new Cut(0, cut.position(), Arrays.copyOf(cut.bytes(), cut.bytes().length - 1)));
+        cuts.set(1, new Cut(0, cut.position(), 2, Arrays.copyOf(cut.bytes(), cut.bytes().length - 1)));
         assertThat(findViolations()).contains(Kind.MALFORMED_CUT);
+    }
+
+    @Test
+    void detectsACutInAnotherFormatThanRequested() {
+        cuts.set(1, new Cut(0, cut.position(), 1, cut.bytes()));
+        assertThat(findViolations()).containsExactly(Kind.MALFORMED_CUT);
     }
 
     @Test
     void detectsAFlippedBitInACut() {
         byte[] bytes = cut.bytes().clone();
         bytes[bytes.length - 1] ^= 1;
-        cuts.set(1, new Cut(0, cut.position(), bytes));
+        cuts.set(1, new Cut(0, cut.position(), 2, bytes));
         assertThat(findViolations()).contains(Kind.MALFORMED_CUT);
     }
 
     @Test
     void detectsACutWithTheRowsOfAnotherPosition() {
-        cuts.set(1, new Cut(0, cut.position(), cuts.get(0).bytes()));
+        cuts.set(1, new Cut(0, cut.position(), 2, cuts.get(0).bytes()));
         assertThat(findViolations()).contains(Kind.WRONG_CUT, Kind.MALFORMED_CUT);
     }
 
     @Test
     void detectsACutThatPrecedesItsRequest() {
-        cuts.set(1, new Cut(cut.position() + 1, cut.position(), cut.bytes()));
+        cuts.set(1, new Cut(cut.position() + 1, cut.position(), 2, cut.bytes()));
         assertThat(findViolations()).containsExactly(Kind.STALE_CUT);
     }
 

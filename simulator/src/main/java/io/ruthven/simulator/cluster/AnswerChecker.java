@@ -246,7 +246,7 @@ final class AnswerChecker {
 
     void checkCutFailure(long position, Throwable failure) {
         ErrorCode code = RequestFailedException.fromCause(failure).getCode();
-        if ((code == ErrorCode.CUT_EXPIRED && !model.mayBeUnavailable(position))
+        if ((code == ErrorCode.CUT_EXPIRED && !model.mayBeExpired(position))
                 || (code == ErrorCode.CUT_NOT_FOUND && model.isCertainCut(position))) {
             throw new AssertionError("retained cut " + position + " is reported as " + code, failure);
         }

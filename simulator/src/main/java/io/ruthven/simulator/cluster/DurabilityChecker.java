@@ -7,7 +7,6 @@ import io.ruthven.storage.file.IoPacer;
 import io.ruthven.storage.log.LogExecutors;
 import io.ruthven.storage.log.LogSettings;
 import io.ruthven.storage.log.SegmentedLog;
-import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 
@@ -33,15 +32,8 @@ record DurabilityChecker(VoterRoster roster) {
 
     /** A bad disk counts as durable, because it may have lost a write that it confirmed. */
     private void requireMajority(String subject, Predicate<RaftLog> isDurable) {
-        List<SimulatedReplica> replicas = roster.listPossibleVoters();
-        int majority = roster.getMinQuorumSize();
-        long diskCount = replicas.stream()
-                .filter(replica -> replica.hasBadDisk() || isDurable.test(recoverLog(replica)))
-                .limit(majority)
-                .count();
-        if (diskCount < majority) {
-            throw new AssertionError(
-                    "durability: " + subject + " is on " + diskCount + " of " + replicas.size() + " disks");
+        if (!roster.hasQuorum(replica -> replica.hasBadDisk() || isDurable.test(recoverLog(replica)))) {
+            throw new AssertionError("durability: " + subject + " is not on the disks of a majority of the voters");
         }
     }
 

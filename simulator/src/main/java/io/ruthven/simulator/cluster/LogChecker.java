@@ -3,7 +3,6 @@ package io.ruthven.simulator.cluster;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.EntryType;
 import io.ruthven.consensus.LogEntry;
-import io.ruthven.consensus.Membership;
 import io.ruthven.consensus.RaftRole;
 import io.ruthven.consensus.RaftStatus;
 import io.ruthven.protocol.ByteReader;
@@ -73,7 +72,7 @@ final class LogChecker {
         }
     }
 
-    /** The model does not decide which commands wait for rows. It takes {@code allSkipped} from the first replica. */
+    /** The model does not decide which commands of a sharded cluster wait for rows. It takes {@code allSkipped} from the first replica. */
     void checkAppliedEntry(int replicaId, long replicaTerm, LogEntry entry, long position, Set<Long> allSkipped) {
         Set<Long> skippedPositions =
                 allSkipped.stream().filter(skipped -> skipped <= position).collect(Collectors.toSet());
@@ -85,11 +84,9 @@ final class LogChecker {
                         (buffer, offset, length, principal) ->
                                 applyCommands(new ByteReader(buffer, offset, length), skippedPositions));
             }
-            if (entry.type() == EntryType.VOTERS) {
-                roster.onCommitted(Membership.decodeEntry(entry));
-            }
+            roster.onCommitted(entry);
             commits.add(new Commit(entry, replicaTerm, model.getPosition(), skippedPositions));
-            if (entry.index() % DURABILITY_CHECK_INTERVAL == 0) {
+            if (entry.index() % DURABILITY_CHECK_INTERVAL == 0 || entry.type() == EntryType.VOTERS) {
                 durability.checkCommit(entry);
             }
         }
@@ -118,6 +115,10 @@ final class LogChecker {
         while (commands.hasRemaining()) {
             Command command = Command.decode(commands);
             if (skippedPositions.contains(model.getPosition() + 1)) {
+                if (!model.isSharded()) {
+                    throw new AssertionError("an unsharded replica skipped " + command + " at position "
+                            + (model.getPosition() + 1));
+                }
                 model.skipCommand();
                 trace.countEvent(ShardCounter.COMMAND_SKIPPED);
                 trace.printEvent(() -> "position " + model.getPosition() + ": skipped " + command);

@@ -428,6 +428,9 @@ public final class SimulatedReplica {
             status = newStatus;
             damageDetected |= newStatus.damaged();
             cluster.getLogChecker().checkStatus(newStatus);
+            if (newStatus.role() == RaftRole.LEADER) {
+                cluster.getRoster().onLeaderEvent(description);
+            }
             if (newStatus.damaged() && pendingRecovery == null && cluster.isBootstrapped()) {
                 throw new AssertionError("an intact disk is marked damaged: " + getHost() + ": " + description);
             }

@@ -8,7 +8,6 @@ import io.ruthven.server.settings.ShardSettings;
 import io.ruthven.server.store.StoreSettings;
 import io.ruthven.shard.ShardLimits;
 import io.ruthven.shard.ShardServer;
-import io.ruthven.simulator.model.ReferenceModel;
 import io.ruthven.simulator.platform.SimulatedProcess;
 import io.ruthven.simulator.trace.ShardCounter;
 import io.ruthven.storage.file.MemoryDirectory;
@@ -22,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One machine: a disk, and the successive processes of the shard server that uses it. */
 public final class SimulatedShardServer {
+    /** Older cuts may need a rebuild. */
+    public static final int MIN_KEPT_CUT_COUNT = 3;
+
     private static final int MAX_CONNECTION_COUNT = 1000;
 
     private static final long HEAP_BYTES = 1L << 30;
@@ -172,7 +174,7 @@ public final class SimulatedShardServer {
                 random.nextInt(1, 4),
                 random.nextInt(1, 4),
                 random.nextInt(1, 3),
-                ReferenceModel.MIN_KEPT_CUT_COUNT << random.nextInt(4),
+                MIN_KEPT_CUT_COUNT << random.nextInt(4),
                 1L << 30);
         process = new SimulatedProcess(cluster.getNetwork(), getHost(), this::onFatalError);
         ShardServer server = new ShardServer(

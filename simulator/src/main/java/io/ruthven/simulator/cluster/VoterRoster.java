@@ -4,21 +4,34 @@ import io.ruthven.client.config.ClusterProperties;
 import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.client.config.ShardTopology;
+import io.ruthven.consensus.EntryType;
+import io.ruthven.consensus.LogEntry;
 import io.ruthven.consensus.Membership;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Moves a cluster's replicas between its voters and learners as the log commits changes, and edits its configuration. */
 public final class VoterRoster {
+    /** What a replica logs when it appends a VOTERS entry. */
+    private static final Pattern LIST_CHANGE = Pattern.compile("the voters are \\[(.*)] from index (\\d+)");
+
+    private record AppendedList(long index, List<Integer> voterIds) {}
+
     private final List<SimulatedReplica> voters;
     private final List<SimulatedReplica> learners;
     private final Map<Integer, InetSocketAddress> voterAddresses;
     private final List<LearnerAddress> learnerAddresses;
     private final Map<Integer, String> voterSites = new TreeMap<>();
+    private final List<AppendedList> appendedLists = new ArrayList<>();
+    private long committedIndex;
     private List<Integer> removedIds = List.of();
     private boolean allowsChanges;
 
@@ -94,13 +107,53 @@ public final class VoterRoster {
                 configuredVoters, List.copyOf(learnerAddresses), topology, false, null, "", "", Map.of());
     }
 
-    /** The leader may already count under the next list, whose majority is smaller if this one has an even size. */
-    int getMinQuorumSize() {
-        return (voters.size() + 1) / 2;
+    /** Returns the highest index that any replica has applied. */
+    public long getCommittedIndex() {
+        return committedIndex;
+    }
+
+    /** Returns whether {@code side} has a majority of a list that a leader has appended after {@code index}. */
+    public boolean isMajorityOfLaterList(List<SimulatedReplica> side, long index) {
+        return streamListsAfter(index).anyMatch(voterIds -> hasMajority(voterIds, side::contains));
+    }
+
+    /** Returns whether {@code condition} holds for a majority of the committed list, or of one that a leader counts already. */
+    boolean hasQuorum(Predicate<SimulatedReplica> condition) {
+        return hasMajority(voters.stream().map(SimulatedReplica::getId).toList(), condition)
+                || streamListsAfter(committedIndex).anyMatch(voterIds -> hasMajority(voterIds, condition));
+    }
+
+    void onLeaderEvent(String description) {
+        Matcher change = LIST_CHANGE.matcher(description);
+        if (change.matches()) {
+            appendedLists.add(new AppendedList(
+                    Long.parseLong(change.group(2)),
+                    Stream.of(change.group(1).split(", ")).map(Integer::valueOf).toList()));
+        }
+    }
+
+    void onCommitted(LogEntry entry) {
+        committedIndex = entry.index();
+        if (entry.type() == EntryType.VOTERS) {
+            adoptList(Membership.decodeEntry(entry));
+        }
+    }
+
+    private Stream<List<Integer>> streamListsAfter(long index) {
+        return appendedLists.stream().filter(list -> list.index > index).map(AppendedList::voterIds);
+    }
+
+    private boolean hasMajority(List<Integer> voterIds, Predicate<SimulatedReplica> condition) {
+        int majority = voterIds.size() / 2 + 1;
+        return Stream.concat(voters.stream(), learners.stream())
+                        .filter(replica -> voterIds.contains(replica.getId()) && condition.test(replica))
+                        .limit(majority)
+                        .count()
+                == majority;
     }
 
     /** A removed voter is a learner until it is retired. */
-    void onCommitted(Membership membership) {
+    private void adoptList(Membership membership) {
         List<SimulatedReplica> replicas = Stream.concat(voters.stream(), learners.stream())
                 .sorted(Comparator.comparingInt(SimulatedReplica::getId))
                 .toList();

@@ -45,10 +45,7 @@ final class NetworkFaults {
                 .forEach(side::add);
         cluster.isolateReplicas(side);
         int version = scheduleHealing(durationNs);
-        if (cluster.getRoster().allowsChanges()) {
-            // With its learners, this side may be the majority of a list that has not committed yet.
-            return true;
-        }
+        long committedIndex = cluster.getRoster().getCommittedIndex();
         SimulatedClient probe = cluster.startClient(FaultInjector.SHORT_LIVED_CLIENT.withReplica(target.getId()));
         Command command = cluster.getRandom().nextBoolean()
                 ? workload.getGenerator().createFill()
@@ -56,11 +53,14 @@ final class NetworkFaults {
         var unused = probe.submitCommand(command)
                 .thenAccept(result -> scheduler.scheduleEvent(0, () -> {
                     probe.getProcess().close();
-                    if (version == partitionVersion && result.status() != Status.UNKNOWN) {
-                        throw new AssertionError("a minority decided " + command + " as " + result);
-                    } else if (version == partitionVersion) {
-                        cluster.getTrace().countEvent(Counter.MINORITY_REFUSED);
+                    // With its learners, this side may be the majority of a list that no replica had applied.
+                    if (version != partitionVersion || cluster.getRoster().isMajorityOfLaterList(side, committedIndex)) {
+                        return;
                     }
+                    if (result.status() != Status.UNKNOWN) {
+                        throw new AssertionError("a minority decided " + command + " as " + result);
+                    }
+                    cluster.getTrace().countEvent(Counter.MINORITY_REFUSED);
                 }));
         return true;
     }

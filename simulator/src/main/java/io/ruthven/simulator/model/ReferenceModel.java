@@ -47,9 +47,6 @@ import java.util.TreeSet;
 
 /** Follows the committed log, and tells which results, rows and cuts a client may see. */
 public final class ReferenceModel {
-    /** The number of newest cuts that shard servers serve even after a restart. */
-    public static final int MIN_KEPT_CUT_COUNT = 3;
-
     static final Result REJECTED = Result.ofRejected(Reason.NONE);
 
     /** The reasons that a fault gives any command. */
@@ -185,14 +182,8 @@ public final class ReferenceModel {
                 || ((isOld || cutPosition < deletedPosition) && !pinnedCuts.contains(cutPosition));
     }
 
-    /** Shard servers rebuild no cut, and need keep only the newest. */
-    public boolean mayBeUnavailable(long cutPosition) {
-        return mayBeExpired(cutPosition)
-                || (book.isSharded
-                        && marksVersionsByCut.keySet().stream()
-                                        .filter(cut -> cut > cutPosition)
-                                        .count()
-                                >= MIN_KEPT_CUT_COUNT);
+    public boolean isSharded() {
+        return book.isSharded;
     }
 
     public void beginEntry(long leaderTimeMicros) {

@@ -23,7 +23,7 @@ import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.simulator.cluster.SimulatedClient;
 import io.ruthven.simulator.cluster.SimulatedCluster;
-import io.ruthven.simulator.model.ReferenceModel;
+import io.ruthven.simulator.cluster.SimulatedShardServer;
 import io.ruthven.simulator.platform.Scheduler;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -182,7 +182,7 @@ public final class Workload {
     private void requestSlices(SimulatedClient client) {
         List<Long> positions = cluster.getModel().getCutPositions();
         if (!positions.isEmpty() && random.nextBoolean()) {
-            int age = random.nextInt(Math.min(positions.size(), 2 * ReferenceModel.MIN_KEPT_CUT_COUNT));
+            int age = random.nextInt(Math.min(positions.size(), 2 * SimulatedShardServer.MIN_KEPT_CUT_COUNT));
             client.fetchCut(positions.get(positions.size() - 1 - age), drawSlices());
             return;
         }
