@@ -50,7 +50,9 @@ public final class SeedSweep {
     /** Runs {@link VoterChangeSimulation}s. */
     public static SeedSweep ofVoterChanges(BiConsumer<Long, Throwable> failureHandler) {
         return new SeedSweep(
-                seed -> new VoterChangeSimulation(seed).run(), Stream.<Enum<?>>concat(Stream.of(VoterCounter.values()), Stream.of(Counter.MINORITY_REFUSED)), failureHandler);
+                seed -> new VoterChangeSimulation(seed).run(),
+                Stream.<Enum<?>>concat(Stream.of(VoterCounter.values()), Stream.of(Counter.MINORITY_REFUSED)),
+                failureHandler);
     }
 
     public static void main(String[] arguments) throws InterruptedException {

@@ -106,7 +106,9 @@ public final class HistoryChecker {
 
     private void replayLog() {
         History.Cut initialCut = history.cuts().get(0);
-        new CutDecoder(initialCut.bytes(), initialCut.formatVersion()).streamRows().forEach(model::addChange);
+        new CutDecoder(initialCut.bytes(), initialCut.formatVersion())
+                .streamRows()
+                .forEach(model::addChange);
         int[] log = rebuildLog(
                 initialCut.position(),
                 history.cuts().get(history.cuts().size() - 1).position());

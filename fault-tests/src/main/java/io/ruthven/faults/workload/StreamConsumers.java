@@ -51,7 +51,9 @@ final class StreamConsumers {
             recorder.recordRead(name, 0, accountId, book.readPositions(accountId));
         });
         CutRequester requester = new CutRequester(ClientSettings.ANY_REPLICA, client.getCutClient(), recorder);
-        activities.startActivity(cutInterval, () -> requester.takeCut(CutRoot.FORMAT_VERSION, requestId -> book.createCut(requestId, "")));
+        activities.startActivity(
+                cutInterval,
+                () -> requester.takeCut(CutRoot.FORMAT_VERSION, requestId -> book.createCut(requestId, "")));
     }
 
     SortedMap<String, Long> getPositions() {

@@ -116,8 +116,8 @@ final class LogChecker {
             Command command = Command.decode(commands);
             if (skippedPositions.contains(model.getPosition() + 1)) {
                 if (!model.isSharded()) {
-                    throw new AssertionError("an unsharded replica skipped " + command + " at position "
-                            + (model.getPosition() + 1));
+                    throw new AssertionError(
+                            "an unsharded replica skipped " + command + " at position " + (model.getPosition() + 1));
                 }
                 model.skipCommand();
                 trace.countEvent(ShardCounter.COMMAND_SKIPPED);

@@ -54,7 +54,8 @@ final class NetworkFaults {
                 .thenAccept(result -> scheduler.scheduleEvent(0, () -> {
                     probe.getProcess().close();
                     // With its learners, this side may be the majority of a list that no replica had applied.
-                    if (version != partitionVersion || cluster.getRoster().isMajorityOfLaterList(side, committedIndex)) {
+                    if (version != partitionVersion
+                            || cluster.getRoster().isMajorityOfLaterList(side, committedIndex)) {
                         return;
                     }
                     if (result.status() != Status.UNKNOWN) {
