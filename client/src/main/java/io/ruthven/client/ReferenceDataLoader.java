@@ -1,5 +1,9 @@
 package io.ruthven.client;
 
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.wire.LiveMarks;
+import io.ruthven.protocol.wire.Query;
+
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Instrument;
@@ -49,6 +53,12 @@ public final class ReferenceDataLoader {
                             .orElse(commit)
                     : commit;
         });
+    }
+
+    /** Returns the marks that a cut at the answer's position would have. */
+    public static CompletableFuture<Versioned<LiveMarks>> readLiveMarks(RuthvenClient client) {
+        return client.query(new Query.LiveMarks())
+                .thenApply(answer -> new Versioned<>(answer.position(), LiveMarks.decode(new ByteReader(answer.value()))));
     }
 
     /** Results arrive in submission order, so all futures are complete when the last one is. */

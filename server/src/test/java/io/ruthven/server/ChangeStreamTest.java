@@ -1,5 +1,19 @@
 package io.ruthven.server;
 
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.AttributeOwner;
+import java.math.BigDecimal;
+import java.util.List;
+import io.ruthven.protocol.wire.LiveMarks;
+import java.time.LocalDate;
+import java.util.Map;
+import io.ruthven.protocol.command.Mark;
+import io.ruthven.protocol.command.MarksVersion;
+import io.ruthven.protocol.command.PutAccount;
+import io.ruthven.client.ReferenceDataLoader;
+import io.ruthven.protocol.command.SetAttributes;
+import java.time.ZoneOffset;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.client.RuthvenClient;
@@ -49,6 +63,57 @@ class ChangeStreamTest {
         assertThat(openStream(split.position()).readBatch().join().events())
                 .extracting(ChangeEvent::position)
                 .containsExactly(fillPosition);
+    }
+
+    @Test
+    void referenceCommandsReachOnlySubscribersThatAskForThem() {
+        FillId splitId = FillId.ofBackOffice(InProcessCluster.TRADE_DATE.plusDays(1), "split");
+        cluster.applyCommand(new PutAccount(new Account(9, "a \"b\"", "rates")));
+        cluster.applyCommand(SetAttributes.of(AttributeOwner.ACCOUNT, 9, Map.of("region", "EU")));
+        client.submit(SetAttributes.of(AttributeOwner.ACCOUNT, 99, Map.of("region", "US"))).join();
+        loadMark("close", "50.5", InProcessCluster.TRADE_DATE);
+        long splitPosition = cluster.applyCommand(new Split(splitId, 1, 2, 1, "test"));
+        ChangeSubscription subscription = ChangeSubscription.after(fillPosition).until(splitPosition);
+
+        assertThat(readJsonLines(subscription)).hasLineCount(1).doesNotContain("reference");
+        assertThat(readJsonLines(subscription.withRows(9, 0).withReference()))
+                .hasLineCount(5)
+                .contains(
+                        "\"changes\":[],\"reference\":[{\"type\":\"account\",\"account_id\":9,\"name\":\"a \\u0022b\\u0022\"",
+                        "{\"type\":\"attributes\",\"account_id\":9,\"attributes\":{\"region\":\"EU\"}}",
+                        "\"marks\":[{\"instrument_id\":1,\"mark\":\"50.5\"}]",
+                        "{\"type\":\"marks_version\",\"marks_version\":\"close\"",
+                        "\"numerator\":2,\"denominator\":1}")
+                .doesNotContain("US", "quantity_change");
+    }
+
+    @Test
+    void liveMarksAreInTheUnitsOfTheRowsFromTheirFirstPosition() {
+        assertThat(readLiveMarks()).isEqualTo(new LiveMarks("", 0, 0, List.of(), List.of()));
+        long loadPosition = loadMark("close", "50.5", InProcessCluster.TRADE_DATE);
+        loadMark("older", "1", InProcessCluster.TRADE_DATE.minusDays(1));
+        assertThat(readLiveMarks().firstPosition()).isEqualTo(loadPosition);
+
+        long splitPosition = cluster.applyCommand(
+                new Split(FillId.ofBackOffice(InProcessCluster.TRADE_DATE.plusDays(1), "split"), 1, 2, 1, "test"));
+
+        assertThat(readLiveMarks().firstPosition()).isEqualTo(splitPosition);
+        assertThat(readLiveMarks().marks()).containsExactly(new Mark(1, new BigDecimal("25.25")));
+    }
+
+    private LiveMarks readLiveMarks() {
+        return ReferenceDataLoader.readLiveMarks(client).join().value();
+    }
+
+    private long loadMark(String version, String price, LocalDate date) {
+        MarksVersion marks = MarksVersion.of(version, List.of(new Mark(1, new BigDecimal(price))), List.of());
+        return ReferenceDataLoader.loadMarks(client, marks, "", date.atStartOfDay().atOffset(ZoneOffset.UTC))
+                .join()
+                .position();
+    }
+
+    private String readJsonLines(ChangeSubscription subscription) {
+        return client.getHistoryClient().openChangeStream(subscription).readBatch().join().formatJsonLines();
     }
 
     private ChangeStream openStream(long lastPosition) {

@@ -34,6 +34,9 @@ public final class ChangesCommand extends ClientCommand {
             description = "Also print lines without changes, which give the position reached and a history token.")
     private boolean printsProgress;
 
+    @Option(names = "--reference", description = "Also print the changes of accounts, instruments, attributes and marks.")
+    private boolean includesReference;
+
     @Option(
             names = "--history-token",
             paramLabel = "TOKEN",
@@ -69,7 +72,8 @@ public final class ChangesCommand extends ClientCommand {
                     lastPosition,
                     accountId,
                     instrumentId,
-                    historyToken == null ? null : HistoryToken.parse(historyToken));
+                    historyToken == null ? null : HistoryToken.parse(historyToken),
+ includesReference);
         } catch (IllegalArgumentException e) {
             throw new UsageException(String.valueOf(e.getMessage()));
         }

@@ -80,7 +80,7 @@ public final class CredentialCommand {
                 names = "--role",
                 paramLabel = "ROLE",
                 required = true,
-                description = "gateway, reader, administrator, replica, shard or learner.")
+                description = "gateway, reader, market_data, administrator, replica, shard or learner.")
         private String role;
 
         @Option(names = "--sources", paramLabel = "LIST", description = "A gateway's sources, such as 1-30,42.")

@@ -1,5 +1,7 @@
 package io.ruthven.client.changes;
 
+import io.ruthven.protocol.command.Command;
+
 import io.ruthven.protocol.history.ChangePage;
 import io.ruthven.protocol.history.HistoryFilter;
 import io.ruthven.protocol.history.RowChange;
@@ -11,6 +13,7 @@ import java.util.List;
 public final class ChangeCursor {
     private final HistoryFilter filter;
     private final long lastPosition;
+    private final boolean includesReference;
     private volatile long position;
     private int nextRecordIndex;
 
@@ -20,6 +23,7 @@ public final class ChangeCursor {
     public ChangeCursor(ChangeSubscription subscription) {
         filter = HistoryFilter.ofRows(subscription.accountId(), subscription.instrumentId(), true);
         lastPosition = subscription.lastPosition();
+        includesReference = subscription.includesReference();
         position = subscription.afterPosition();
     }
 
@@ -32,12 +36,27 @@ public final class ChangeCursor {
     }
 
     public Query.Changes createQuery() {
-        return new Query.Changes(position + 1, nextRecordIndex, lastPosition, filter);
+        return new Query.Changes(position + 1, nextRecordIndex, lastPosition, filter, includesReference);
     }
 
     /** Advances past {@code answer}, which answers the latest {@link #createQuery}. */
     public ChangeBatch acceptPage(byte[] answer) {
-        ChangePage page = ChangePage.decode(answer, this::addChange);
+        ChangePage page = ChangePage.decode(answer, new ChangePage.ChangeConsumer() {
+            @Override
+            public void acceptChange(long changePosition, long timestampMicros, RowChange change) {
+                openEvent(changePosition, timestampMicros).changes().add(change);
+            }
+
+            @Override
+            public void acceptReference(long commandPosition, long timestampMicros, Command command) {
+                ChangeEvent event = openEvent(commandPosition, timestampMicros);
+                if (event.referenceCommands().isEmpty()) {
+                    event = new ChangeEvent(commandPosition, timestampMicros, event.changes(), new ArrayList<>());
+                    events.set(events.size() - 1, event);
+                }
+                event.referenceCommands().add(command);
+            }
+        });
         List<ChangeEvent> complete = events;
         events = new ArrayList<>();
         if (endsAt(complete, page.nextPosition())) {
@@ -53,11 +72,11 @@ public final class ChangeCursor {
         return nextRecordIndex > 0;
     }
 
-    private void addChange(long changePosition, long timestampMicros, RowChange change) {
+    private ChangeEvent openEvent(long changePosition, long timestampMicros) {
         if (!endsAt(events, changePosition)) {
             events.add(new ChangeEvent(changePosition, timestampMicros, new ArrayList<>(1)));
         }
-        events.get(events.size() - 1).changes().add(change);
+        return events.get(events.size() - 1);
     }
 
     private static boolean endsAt(List<ChangeEvent> events, long position) {

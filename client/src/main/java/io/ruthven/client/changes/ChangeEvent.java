@@ -1,5 +1,7 @@
 package io.ruthven.client.changes;
 
+import io.ruthven.protocol.command.Command;
+
 import io.ruthven.protocol.history.RowChange;
 import java.util.List;
 
@@ -7,9 +9,15 @@ import java.util.List;
  * All selected row changes of one log position, in the order applied. One row can occur more than once.
  *
  * @param timestampMicros the log time, in microseconds since the epoch
+ * @param referenceCommands with {@link ChangeSubscription#withReference}, the applied definitions, attributes, marks,
+ *     splits, reversals, retirements and ends of day, and at least one of the opening positions
  */
-public record ChangeEvent(long position, long timestampMicros, List<RowChange> changes) {
-    /** No value needs escaping. */
+public record ChangeEvent(long position, long timestampMicros, List<RowChange> changes, List<Command> referenceCommands) {
+    public ChangeEvent(long position, long timestampMicros, List<RowChange> changes) {
+        this(position, timestampMicros, changes, List.of());
+    }
+
+    /** No value of a row change needs escaping. */
     void appendJsonLine(StringBuilder line, String formattedTime) {
         line.append("{\"position\":").append(position);
         line.append(",\"time\":\"").append(formattedTime).append("\",\"changes\":[");
@@ -22,6 +30,10 @@ public record ChangeEvent(long position, long timestampMicros, List<RowChange> c
             line.append(change.removed() ? "\",\"removed\":true}" : "\"}");
             separator = ",";
         }
-        line.append("]}\n");
+        line.append(']');
+        if (!referenceCommands.isEmpty()) {
+            line.append(",\"reference\":").append(ReferenceJson.formatCommands(referenceCommands));
+        }
+        line.append("}\n");
     }
 }

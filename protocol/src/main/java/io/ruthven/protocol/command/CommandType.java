@@ -17,8 +17,8 @@ public enum CommandType {
     SPLIT(9, Category.ADMINISTRATION, 1),
     PUT_INSTRUMENT(10, Category.ADMINISTRATION, 1),
     PUT_ACCOUNT(11, Category.ADMINISTRATION, 1),
-    MARKS_CHUNK(12, Category.ADMINISTRATION, 1),
-    COMMIT_MARKS(13, Category.ADMINISTRATION, 1),
+    MARKS_CHUNK(12, Category.MARKS, 1),
+    COMMIT_MARKS(13, Category.MARKS, 1),
     CREATE_CUT(14, Category.CUT, 1),
     RELEASE_CUT(15, Category.ADMINISTRATION, 1),
     SET_RETENTION(16, Category.ADMINISTRATION, 1),
@@ -37,7 +37,7 @@ public enum CommandType {
     UPDATE_ACCOUNT(29, Category.ADMINISTRATION, 3),
     QUANTITY_CANCEL(30, Category.TRADE, 3),
     ALIASED_GROUP(31, Category.TRADE, 3),
-    COMMIT_DATED_MARKS(40, Category.ADMINISTRATION, 2),
+    COMMIT_DATED_MARKS(40, Category.MARKS, 2),
     RESTORE_MARKS(41, Category.INTERNAL, 2),
     DELETE_HISTORY(42, Category.ADMINISTRATION, 2),
     CREATE_PAST_CUT(43, Category.CUT, 2),
@@ -83,6 +83,8 @@ public enum CommandType {
         CUT,
         /** Issued by a reader, an administrator or a replica; also by a gateway, if it selects no rows. */
         READ,
+        /** Issued by a market data feed or an administrator. */
+        MARKS,
         /** Issued by an administrator. */
         ADMINISTRATION,
         /** Issued by a shard server, under its own ID. */

@@ -136,19 +136,41 @@ public sealed interface Query {
     /**
      * Like {@link History}, but {@code toPosition} may be beyond the log. If {@code fromPosition} is the next position, the
      * replica waits briefly for it, and otherwise answers with an empty page. The answer is a {@code ChangePage}.
+     *
+     * @param includesReference also selects the commands that change reference data or marks, whatever the filter
      */
-    record Changes(long fromPosition, int fromRecordIndex, long toPosition, HistoryFilter filter) implements Query {
+    record Changes(long fromPosition, int fromRecordIndex, long toPosition, HistoryFilter filter, boolean includesReference) implements Query {
         private static final int TYPE = 15;
+        private static final int REFERENCE_TYPE = 46;
+
+        public Changes(long fromPosition, int fromRecordIndex, long toPosition, HistoryFilter filter) {
+            this(fromPosition, fromRecordIndex, toPosition, filter, false);
+        }
 
         @Override
         public boolean isSupportedBy(int protocolVersion) {
-            return protocolVersion > 1;
+            return protocolVersion > (includesReference ? 2 : 1);
         }
 
         @Override
         public void encode(ByteWriter writer) {
-            writer.writeByte(TYPE).writeVarLong(fromPosition).writeVarLong(fromRecordIndex);
+            writer.writeByte(includesReference ? REFERENCE_TYPE : TYPE).writeVarLong(fromPosition).writeVarLong(fromRecordIndex);
             filter.encode(writer.writeVarLong(toPosition));
+        }
+    }
+
+    /** The encoded {@link io.ruthven.protocol.wire.LiveMarks}. */
+    record LiveMarks() implements Query {
+        private static final int TYPE = 47;
+
+        @Override
+        public boolean isSupportedBy(int protocolVersion) {
+            return protocolVersion > 2;
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeByte(TYPE);
         }
     }
 
@@ -335,12 +357,14 @@ public sealed interface Query {
         return switch (type) {
             case Positions.TYPE -> new Positions(readId(reader), readId(reader));
             case Sources.TYPE -> new Sources();
-            case Changes.TYPE ->
+            case LiveMarks.TYPE -> new LiveMarks();
+            case Changes.TYPE, Changes.REFERENCE_TYPE ->
                 new Changes(
                         reader.readVarLong(),
                         reader.readVarInt(Integer.MAX_VALUE),
                         reader.readVarLong(),
-                        HistoryFilter.decode(reader));
+                        HistoryFilter.decode(reader),
+ type == Changes.REFERENCE_TYPE);
             case Recipe.TYPE -> new Recipe(reader.readUnsignedShort(), reader.readUnsignedShort());
             case OpenRead.TYPE -> new OpenRead(reader.readLong(), Selection.decode(reader));
             case ReadPages.TYPE -> ReadPages.decodeFields(reader);

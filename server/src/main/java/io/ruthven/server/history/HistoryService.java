@@ -163,7 +163,7 @@ public final class HistoryService {
         return startScan(
                 range.resumeAt(query.fromPosition(), query.fromRecordIndex()),
                 lastPosition,
-                () -> PageEncoder.Changes.of(query.filter()),
+                () -> PageEncoder.Changes.of(query.filter(), query.includesReference()),
                 true,
                 state,
                 history);

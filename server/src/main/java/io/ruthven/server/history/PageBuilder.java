@@ -110,17 +110,21 @@ final class PageBuilder {
             offerAccounts(entry, put, matchesDate);
             return;
         }
-        if (entry == null || !isVisibleToClients(entry.command())) {
+        if (entry == null || !(encoder.includesReference() || isVisibleToClients(entry.command()))) {
             return;
         }
         areDatesClosed |= !filter.allCommands()
                 && entry.result().status() == Status.APPLIED
                 && entry.command() instanceof CloseDates close
                 && close.tradeDate().toEpochDay() > filter.lastEpochDay();
-        if (matchesDate && filter.matchesEntry(entry)) {
+        if (matchesDate && selectsEntry(entry)) {
             changeCount += entry.changes().size();
             encoder.writeEntry(record, entry);
         }
+    }
+
+    private boolean selectsEntry(HistoryEntry entry) {
+        return encoder.includesReference() || filter.matchesEntry(entry);
     }
 
     /** Presents each row as an opening position, like the members of a group. */
@@ -135,7 +139,7 @@ final class PageBuilder {
 
     private void offerAccounts(HistoryEntry entry, PutAccounts put, boolean matchesDate) {
         batchedCount += put.getAccountCount();
-        if (matchesDate && filter.matchesEntry(entry)) {
+        if (matchesDate && selectsEntry(entry)) {
             put.listAccounts().forEach(account -> writeMember(entry, new PutAccount(account), List.of()));
         }
     }

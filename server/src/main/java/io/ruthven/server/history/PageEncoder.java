@@ -16,6 +16,11 @@ import java.util.List;
 sealed interface PageEncoder {
     ByteWriter page();
 
+    /** Returns whether the reader gets the commands of the current state machine version, also without a matching row. */
+    default boolean includesReference() {
+        return false;
+    }
+
     void writeFill(HistoryRecord record);
 
     void writeEntry(HistoryRecord record, HistoryEntry entry);
@@ -60,11 +65,11 @@ sealed interface PageEncoder {
     }
 
     /** Writes a {@link ChangePage} of the rows that {@code filter} selects. */
-    record Changes(ByteWriter page, HistoryFilter filter, ChangePage.Encoder encoder, ByteReader reader)
+    record Changes(ByteWriter page, HistoryFilter filter, ChangePage.Encoder encoder, ByteReader reader, boolean includesReference)
             implements PageEncoder {
-        static Changes of(HistoryFilter filter) {
+        static Changes of(HistoryFilter filter, boolean includesReference) {
             ByteWriter page = new ByteWriter();
-            return new Changes(page, filter, new ChangePage.Encoder(page), new ByteReader(new byte[0]));
+            return new Changes(page, filter, new ChangePage.Encoder(page), new ByteReader(new byte[0]), includesReference);
         }
 
         @Override
@@ -82,6 +87,9 @@ sealed interface PageEncoder {
         public void writeDerivedEntry(HistoryEntry entry) {
             if (entry.result().status() != Status.APPLIED) {
                 return; // A rejection lists the rows that caused it.
+            }
+            if (includesReference && !entry.continuation()) {
+                encoder.writeIfReference(entry.position(), entry.timestampMicros(), entry.command());
             }
             for (RowChange change : entry.changes()) {
                 if (filter.matchesChange(change)) {

@@ -157,7 +157,7 @@ public final class CredentialStore implements Closeable {
                         && properties.listAllReplicas().stream().anyMatch(replica -> replica.id() == id);
             case LEARNER -> properties.learners().stream().anyMatch(learner -> learner.getId() == id);
             case SHARD -> properties.topology().shards().stream().anyMatch(shard -> shard.getId() == id);
-            case GATEWAY, READER, ADMINISTRATOR -> true;
+            case GATEWAY, READER, ADMINISTRATOR, MARKET_DATA -> true;
         };
     }
 

@@ -9,7 +9,8 @@ public enum Role {
     SHARD,
     GATEWAY,
     READER,
-    ADMINISTRATOR;
+    ADMINISTRATOR,
+    MARKET_DATA;
 
     public static Role parseName(String name) {
         for (Role role : values()) {
@@ -18,7 +19,7 @@ public enum Role {
             }
         }
         throw new IllegalArgumentException(
-                "role '" + name + "' is not one of replica, learner, shard, gateway, reader, administrator");
+                "role '" + name + "' is not one of replica, learner, shard, gateway, reader, administrator, market_data");
     }
 
     /** Returns whether this is the role of a server, whose principal is named {@code replica-K}. */

@@ -34,6 +34,7 @@ public final class AccessRules {
             return role == Role.READER
                     || (role.isReplica() && isRelayedQuery(read.query()))
                     || (role == Role.GATEWAY && isGatewayQuery(principal, read.query()))
+                    || (role == Role.MARKET_DATA && isMarketDataQuery(read.query()))
                     || (role == Role.SHARD && isShardQuery(read.query()));
         }
         if (request instanceof Request.GetCutPart
@@ -73,6 +74,7 @@ public final class AccessRules {
             case TRADE -> role == Role.GATEWAY || role == Role.ADMINISTRATOR;
             case CUT -> role == Role.READER || role == Role.ADMINISTRATOR;
             case READ -> mayReadRows(role);
+            case MARKS -> role == Role.MARKET_DATA || role == Role.ADMINISTRATOR;
             case ADMINISTRATION -> role == Role.ADMINISTRATOR;
             case SHARD -> role == Role.SHARD;
             case INTERNAL -> false;
@@ -112,6 +114,19 @@ public final class AccessRules {
                 || query instanceof Query.SliceMap
                 || query instanceof Query.SliceStatus
                 || query instanceof Query.Cuts;
+    }
+
+    /** What loading marks needs. None of it has an account or a position. */
+    private static boolean isMarketDataQuery(Query query) {
+        return query instanceof Query.Empty
+                || query instanceof Query.LiveMarks
+                || query instanceof Query.SliceMap
+                || (query instanceof Query.Lookup lookup && lookup.filter().table() == Query.Table.INSTRUMENTS)
+                || query == Query.Table.INSTRUMENTS
+                || query == Query.Table.RETIRED_INSTRUMENTS
+                || query == Query.Table.REFERENCE_POSITION
+                || query == Query.Table.SPLITS
+                || query == Query.Table.SUMMARY;
     }
 
     private static boolean isGatewayQuery(Principal gateway, Query query) {

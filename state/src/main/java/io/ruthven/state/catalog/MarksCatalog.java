@@ -1,5 +1,7 @@
 package io.ruthven.state.catalog;
 
+import java.util.function.LongSupplier;
+
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.CommandType;
@@ -79,6 +81,17 @@ public final class MarksCatalog {
     public long findCommitPosition(String name) {
         MarksCommit commit = findCommit(name);
         return commit == null ? 0 : commit.position();
+    }
+
+    /** The supplier does {@link #findCommitPosition} for the version that is live now, on any thread. */
+    public LongSupplier captureLivePosition() {
+        MarksCatalog copy = copy(log);
+        return () -> copy.live.name().isEmpty() ? 0 : copy.findCommitPosition(copy.live.name());
+    }
+
+    /** Returns the as-of time of the live version, or a negative number if it has none. */
+    public long getLiveTimeMicros() {
+        return live.asOfMicros();
     }
 
     /** Returns the marks of a cut at the current position, or null if no version with this name is loaded. */

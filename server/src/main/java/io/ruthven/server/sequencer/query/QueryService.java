@@ -168,6 +168,8 @@ public final class QueryService {
             scanner.answerLookup(lookup.filter(), applier.getState(), channel);
         } else if (query instanceof Query.OpenRead open) {
             scanner.openRead(open, applier.getState(), channel);
+        } else if (query instanceof Query.LiveMarks) {
+            ReferenceQueries.sendLiveMarks(applier.getState(), channel);
         } else if (query instanceof Query.Empty) {
             onAnswer.accept(new byte[0]);
         } else if (query instanceof Query.Recipe request) {

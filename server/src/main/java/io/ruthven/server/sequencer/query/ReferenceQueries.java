@@ -1,5 +1,16 @@
 package io.ruthven.server.sequencer.query;
 
+import io.ruthven.protocol.command.BookedAction;
+import io.ruthven.protocol.ByteWriter;
+import java.util.function.Consumer;
+import io.ruthven.protocol.wire.LiveMarks;
+import java.util.stream.LongStream;
+import java.util.function.LongSupplier;
+import io.ruthven.state.catalog.MarksCatalog;
+import io.ruthven.protocol.command.MarksVersion;
+import java.util.Objects;
+import io.ruthven.state.StateMachine;
+
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.Response;
@@ -22,6 +33,31 @@ final class ReferenceQueries {
             return new Response.Failure(ErrorCode.NOT_FOUND, "instrument " + query.instrumentId() + " is not defined");
         }
         return null;
+    }
+
+    static void sendLiveMarks(StateMachine state, AnswerChannel channel) {
+        MarksCatalog catalog = state.getMarks();
+        MarksVersion marks = Objects.requireNonNullElseGet(
+                catalog.findCutMarks(catalog.resolveName(""), state.getReferenceData()),
+                () -> MarksVersion.ofChunks("", List.of(), List.of()));
+        LongSupplier commitPosition = catalog.captureLivePosition();
+        long asOfMicros = catalog.getLiveTimeMicros();
+        ActionCatalog actions = state.getReferenceData().getActions();
+        new ListAnswer<Consumer<ByteWriter>>(
+                        () -> marks.chunks().size() + 1L,
+                        () -> LiveMarks.streamElements(
+                                marks, Math.max(commitPosition.getAsLong(), findLastSplitChange(actions)), asOfMicros),
+                        Consumer::accept)
+                .send(channel);
+    }
+
+    /** Returns the last position at which a split was booked or removed, or 0. */
+    private static long findLastSplitChange(ActionCatalog actions) {
+        return LongStream.concat(
+                        actions.getAllSplits().stream().mapToLong(BookedAction::position),
+                        actions.getRemovedSplits().stream().mapToLong(BookedAction::lastPosition))
+                .max()
+                .orElse(0);
     }
 
     static List<UnlistedAction> findUnlistedActions(ReferenceCatalog reference) {
