@@ -1,9 +1,6 @@
 package io.ruthven.client;
 
 import io.ruthven.protocol.ByteReader;
-import io.ruthven.protocol.wire.LiveMarks;
-import io.ruthven.protocol.wire.Query;
-
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Instrument;
@@ -12,6 +9,8 @@ import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.wire.LiveMarks;
+import io.ruthven.protocol.wire.Query;
 import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -58,7 +57,8 @@ public final class ReferenceDataLoader {
     /** Returns the marks that a cut at the answer's position would have. */
     public static CompletableFuture<Versioned<LiveMarks>> readLiveMarks(RuthvenClient client) {
         return client.query(new Query.LiveMarks())
-                .thenApply(answer -> new Versioned<>(answer.position(), LiveMarks.decode(new ByteReader(answer.value()))));
+                .thenApply(
+                        answer -> new Versioned<>(answer.position(), LiveMarks.decode(new ByteReader(answer.value()))));
     }
 
     /** Results arrive in submission order, so all futures are complete when the last one is. */

@@ -1,30 +1,29 @@
 package io.ruthven.server;
 
-import io.ruthven.protocol.command.Account;
-import io.ruthven.protocol.command.AttributeOwner;
-import java.math.BigDecimal;
-import java.util.List;
-import io.ruthven.protocol.wire.LiveMarks;
-import java.time.LocalDate;
-import java.util.Map;
-import io.ruthven.protocol.command.Mark;
-import io.ruthven.protocol.command.MarksVersion;
-import io.ruthven.protocol.command.PutAccount;
-import io.ruthven.client.ReferenceDataLoader;
-import io.ruthven.protocol.command.SetAttributes;
-import java.time.ZoneOffset;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ruthven.client.ReferenceDataLoader;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.changes.ChangeEvent;
 import io.ruthven.client.changes.ChangeStream;
 import io.ruthven.client.changes.ChangeSubscription;
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.AttributeOwner;
 import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Mark;
+import io.ruthven.protocol.command.MarksVersion;
+import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.SetAttributes;
 import io.ruthven.protocol.command.Split;
+import io.ruthven.protocol.wire.LiveMarks;
 import io.ruthven.server.sequencer.context.ReplicaListener;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -70,7 +69,8 @@ class ChangeStreamTest {
         FillId splitId = FillId.ofBackOffice(InProcessCluster.TRADE_DATE.plusDays(1), "split");
         cluster.applyCommand(new PutAccount(new Account(9, "a \"b\"", "rates")));
         cluster.applyCommand(SetAttributes.of(AttributeOwner.ACCOUNT, 9, Map.of("region", "EU")));
-        client.submit(SetAttributes.of(AttributeOwner.ACCOUNT, 99, Map.of("region", "US"))).join();
+        client.submit(SetAttributes.of(AttributeOwner.ACCOUNT, 99, Map.of("region", "US")))
+                .join();
         loadMark("close", "50.5", InProcessCluster.TRADE_DATE);
         long splitPosition = cluster.applyCommand(new Split(splitId, 1, 2, 1, "test"));
         ChangeSubscription subscription = ChangeSubscription.after(fillPosition).until(splitPosition);
@@ -107,13 +107,18 @@ class ChangeStreamTest {
 
     private long loadMark(String version, String price, LocalDate date) {
         MarksVersion marks = MarksVersion.of(version, List.of(new Mark(1, new BigDecimal(price))), List.of());
-        return ReferenceDataLoader.loadMarks(client, marks, "", date.atStartOfDay().atOffset(ZoneOffset.UTC))
+        return ReferenceDataLoader.loadMarks(
+                        client, marks, "", date.atStartOfDay().atOffset(ZoneOffset.UTC))
                 .join()
                 .position();
     }
 
     private String readJsonLines(ChangeSubscription subscription) {
-        return client.getHistoryClient().openChangeStream(subscription).readBatch().join().formatJsonLines();
+        return client.getHistoryClient()
+                .openChangeStream(subscription)
+                .readBatch()
+                .join()
+                .formatJsonLines();
     }
 
     private ChangeStream openStream(long lastPosition) {

@@ -34,7 +34,9 @@ public final class ChangesCommand extends ClientCommand {
             description = "Also print lines without changes, which give the position reached and a history token.")
     private boolean printsProgress;
 
-    @Option(names = "--reference", description = "Also print the changes of accounts, instruments, attributes and marks.")
+    @Option(
+            names = "--reference",
+            description = "Also print the changes of accounts, instruments, attributes and marks.")
     private boolean includesReference;
 
     @Option(
@@ -73,7 +75,7 @@ public final class ChangesCommand extends ClientCommand {
                     accountId,
                     instrumentId,
                     historyToken == null ? null : HistoryToken.parse(historyToken),
- includesReference);
+                    includesReference);
         } catch (IllegalArgumentException e) {
             throw new UsageException(String.valueOf(e.getMessage()));
         }

@@ -15,7 +15,6 @@ import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.HistoryFilter;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.risk.report.EndOfDayProfits;
-import io.ruthven.risk.report.RiskReport;
 import io.ruthven.risk.scenario.MissingDataException;
 import io.ruthven.risk.scenario.SplitHistory;
 import java.time.LocalDate;
@@ -87,21 +86,21 @@ final class BaselineTracker {
                 List.of());
     }
 
-    boolean matchesReport(RiskReport report) {
-        return profits.getPosition() == report.cutHeader().previousEndOfDayPosition()
-                && profits.getCurrency().equals(report.currency());
+    boolean matchesCut(Cut cut, String currency) {
+        return profits.getPosition() == cut.getHeader().previousEndOfDayPosition()
+                && profits.getCurrency().equals(currency);
     }
 
     /** Returns whether back-office bookings that the baseline has not seen, possibly openings, precede the cut. */
-    boolean needsHistory(RiskReport report) {
-        return report.sources().stream().anyMatch(this::hasNewBookings)
-                || findFirstOpenDate(report).isAfter(firstUnscannedDate);
+    boolean needsHistory(Cut cut) {
+        return cut.decodeSources().stream().anyMatch(this::hasNewBookings)
+                || findFirstOpenDate(cut).isAfter(firstUnscannedDate);
     }
 
     /** Reads the new back-office bookings. After a failure, the next call continues with the date that failed. */
-    void addOpenings(RuthvenClient client, Cut cut, RiskReport report) {
+    void addOpenings(RuthvenClient client, Cut cut, SplitHistory splits) {
         for (SourceStatistics bookings :
-                report.sources().stream().filter(this::hasNewBookings).toList()) {
+                cut.decodeSources().stream().filter(this::hasNewBookings).toList()) {
             SourceStatistics included = includedBookings.get(bookings.tradeDate());
             openings.addAll(readOpenings(
                     createContext(client),
@@ -110,17 +109,17 @@ final class BaselineTracker {
                     bookings.lastPosition()));
             includedBookings.put(bookings.tradeDate(), bookings);
         }
-        LocalDate firstOpenDate = findFirstOpenDate(report);
+        LocalDate firstOpenDate = findFirstOpenDate(cut);
         if (firstOpenDate.isAfter(firstUnscannedDate)) {
             HistoryFilter filter =
                     HistoryFilter.ofDate(firstUnscannedDate).withDates(firstUnscannedDate, firstOpenDate.minusDays(1));
             openings.addAll(readOpenings(createContext(client), filter, profits.getPosition() + 1, cut.getPosition()));
             firstUnscannedDate = firstOpenDate;
         }
-        if (!report.splits().equals(valuedSplits)) {
+        if (!splits.equals(valuedSplits)) {
             profits.clearOpenings();
             valuedCount = 0;
-            valuedSplits = report.splits();
+            valuedSplits = splits;
         }
         if (valuedCount < openings.size()) {
             valueOpenings(cut);
@@ -152,9 +151,9 @@ final class BaselineTracker {
         }
     }
 
-    /** Returns the first date with a booking in the cut of {@code report}, or else the date after the end of day. */
-    private LocalDate findFirstOpenDate(RiskReport report) {
-        return report.sources().stream()
+    /** Returns the first date with a booking in {@code cut}, or else the date after the end of day. */
+    private LocalDate findFirstOpenDate(Cut cut) {
+        return cut.decodeSources().stream()
                 .map(SourceStatistics::tradeDate)
                 .min(LocalDate::compareTo)
                 .orElse(tradeDate.plusDays(1));

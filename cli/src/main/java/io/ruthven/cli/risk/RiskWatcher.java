@@ -32,7 +32,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -53,7 +52,7 @@ public final class RiskWatcher {
     private static final Executor IO_EXECUTOR = task -> new Thread(task, "risk-io").start();
 
     private final RuthvenClient client;
-    private final CutClient cuts;
+    private final ClusterBaseline baselines;
     private final MarketDataFiles marketDataFiles;
     private final RiskSettings settings;
     private final ReportDirectory directory;
@@ -62,7 +61,6 @@ public final class RiskWatcher {
 
     private List<Map<String, Object>> marketDataVersions;
     private MarketData marketData;
-    private @Nullable BaselineTracker baselineTracker;
     private @Nullable RiskReport previousReport;
 
     /** Reads the market data, and throws if it is unreadable. Later runs read it again whenever a file has changed. */
@@ -75,7 +73,7 @@ public final class RiskWatcher {
             Duration interval)
             throws IOException {
         this.client = client;
-        this.cuts = cuts;
+        baselines = new ClusterBaseline(client, cuts);
         this.marketDataFiles = marketDataFiles;
         this.settings = settings;
         this.directory = directory;
@@ -158,7 +156,7 @@ public final class RiskWatcher {
             throws IOException {
         RiskReport previous =
                 previousReport != null && previousReport.currency().equals(report.currency()) ? previousReport : null;
-        EndOfDayBaseline baseline = fetchBaseline(cut, report);
+        EndOfDayBaseline baseline = baselines.fetchBaseline(cut, report.currency(), report.splits());
         String error = report.isComplete() ? null : MissingInput.summarizeInputs(report.missingInputs());
         JsonObject json = new ReportJson(report, baseline, previous)
                 .toJson()
@@ -202,27 +200,6 @@ public final class RiskWatcher {
             OutputFile.writeFile(cutFile, cut::writeTo);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
-        }
-    }
-
-    /** A baseline that is unavailable must not fail a whole day's reports. */
-    private EndOfDayBaseline fetchBaseline(Cut cut, RiskReport report) {
-        long position = report.cutHeader().previousEndOfDayPosition();
-        if (position == 0) {
-            return EndOfDayBaseline.NONE;
-        }
-        try {
-            BaselineTracker tracker = baselineTracker;
-            if (tracker == null || !tracker.matchesReport(report)) {
-                try (Cut endOfDayCut = cuts.getCut(position).join()) {
-                    tracker = BaselineTracker.fetchView(client, endOfDayCut, report.currency());
-                }
-                baselineTracker = tracker;
-            }
-            tracker.addOpenings(client, cut, report);
-            return tracker.getBaseline();
-        } catch (MissingDataException | CompletionException e) {
-            return EndOfDayBaseline.ofUnavailable(ErrorReporter.describeFailure(e));
         }
     }
 

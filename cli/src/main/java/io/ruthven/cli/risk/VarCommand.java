@@ -231,13 +231,13 @@ final class VarCommand extends BaseCommand {
         Cut view = Extract.readTradeDateView(directory);
         BaselineTracker tracker = new BaselineTracker(
                 view, Extract.readTradeDate(directory), report.currency(), Extract.listFinalDates(directory));
-        if (!tracker.matchesReport(report)) {
+        if (!tracker.matchesCut(cut, report.currency())) {
             long expectedPosition = report.cutHeader().previousEndOfDayPosition();
             throw new UsageException(
                     endOfDayDirectory + " holds cut " + view.getPosition() + ", but the last end of day before "
                             + cutFile + (expectedPosition == 0 ? " does not exist" : " is cut " + expectedPosition));
         }
-        if (tracker.needsHistory(report)) {
+        if (tracker.needsHistory(cut)) {
             if (!clientOptions.hasConfigFile()) {
                 return EndOfDayBaseline.ofUnavailable(
                         "back-office bookings follow the end of day; pass --config, so that opening positions can be left out");
@@ -246,7 +246,7 @@ final class VarCommand extends BaseCommand {
                 if (!isCutOfCluster(cut, client)) {
                     return EndOfDayBaseline.ofUnavailable(cutFile + " is not a cut of the configured cluster");
                 }
-                tracker.addOpenings(client, cut, report);
+                tracker.addOpenings(client, cut, report.splits());
             } catch (MissingDataException | CompletionException e) {
                 return EndOfDayBaseline.ofUnavailable(ErrorReporter.describeFailure(e));
             }

@@ -1,7 +1,6 @@
 package io.ruthven.client.changes;
 
 import io.ruthven.protocol.command.Command;
-
 import io.ruthven.protocol.history.ChangePage;
 import io.ruthven.protocol.history.HistoryFilter;
 import io.ruthven.protocol.history.RowChange;

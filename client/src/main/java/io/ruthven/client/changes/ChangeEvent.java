@@ -1,7 +1,6 @@
 package io.ruthven.client.changes;
 
 import io.ruthven.protocol.command.Command;
-
 import io.ruthven.protocol.history.RowChange;
 import java.util.List;
 
@@ -12,7 +11,8 @@ import java.util.List;
  * @param referenceCommands with {@link ChangeSubscription#withReference}, the applied definitions, attributes, marks,
  *     splits, reversals, retirements and ends of day, and at least one of the opening positions
  */
-public record ChangeEvent(long position, long timestampMicros, List<RowChange> changes, List<Command> referenceCommands) {
+public record ChangeEvent(
+        long position, long timestampMicros, List<RowChange> changes, List<Command> referenceCommands) {
     public ChangeEvent(long position, long timestampMicros, List<RowChange> changes) {
         this(position, timestampMicros, changes, List.of());
     }

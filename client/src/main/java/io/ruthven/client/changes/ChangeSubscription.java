@@ -19,7 +19,7 @@ public record ChangeSubscription(
         int accountId,
         int instrumentId,
         @Nullable HistoryToken historyToken,
- boolean includesReference) {
+        boolean includesReference) {
     /** The last position of a stream that never ends. */
     public static final long UNBOUNDED = Long.MAX_VALUE;
 
@@ -34,7 +34,12 @@ public record ChangeSubscription(
         }
     }
 
-    public ChangeSubscription(long afterPosition, long lastPosition, int accountId, int instrumentId, @Nullable HistoryToken historyToken) {
+    public ChangeSubscription(
+            long afterPosition,
+            long lastPosition,
+            int accountId,
+            int instrumentId,
+            @Nullable HistoryToken historyToken) {
         this(afterPosition, lastPosition, accountId, instrumentId, historyToken, false);
     }
 
@@ -45,12 +50,14 @@ public record ChangeSubscription(
 
     /** Ends the stream at {@code position}, which the log need not have reached yet. */
     public ChangeSubscription until(long position) {
-        return new ChangeSubscription(afterPosition, position, accountId, instrumentId, historyToken, includesReference);
+        return new ChangeSubscription(
+                afterPosition, position, accountId, instrumentId, historyToken, includesReference);
     }
 
     /** Selects only the changes of matching rows. An ID of 0 matches any. */
     public ChangeSubscription withRows(int rowAccountId, int rowInstrumentId) {
-        return new ChangeSubscription(afterPosition, lastPosition, rowAccountId, rowInstrumentId, historyToken, includesReference);
+        return new ChangeSubscription(
+                afterPosition, lastPosition, rowAccountId, rowInstrumentId, historyToken, includesReference);
     }
 
     /** Makes the stream fail if a restore has replaced the history of {@code token}, which was stored with the position. */

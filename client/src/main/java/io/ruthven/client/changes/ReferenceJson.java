@@ -2,17 +2,11 @@ package io.ruthven.client.changes;
 
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.AttributeOwner;
-import java.math.BigDecimal;
-import java.util.stream.Collectors;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommitDatedMarks;
 import io.ruthven.protocol.command.CommitMarks;
-import java.time.format.DateTimeFormatter;
-import java.util.HexFormat;
 import io.ruthven.protocol.command.Instrument;
-import java.util.List;
 import io.ruthven.protocol.command.MarksChunk;
-import org.jspecify.annotations.Nullable;
 import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
@@ -20,8 +14,14 @@ import io.ruthven.protocol.command.Retirement;
 import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.SetAttributes;
 import io.ruthven.protocol.command.Split;
-import java.util.stream.Stream;
+import java.math.BigDecimal;
+import java.time.format.DateTimeFormatter;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Formats the reference commands of a change event, as the fields of JSON objects. */
 final class ReferenceJson {
@@ -54,7 +54,9 @@ final class ReferenceJson {
             Instrument instrument = put.instrument();
             return formatFields("type", "instrument", "instrument_id", instrument.id(), "symbol", instrument.symbol())
                     + "," + formatFields("currency", instrument.currency(), "multiplier", instrument.multiplier())
-                    + "," + formatFields("price_scale", instrument.priceScale(), "quantity_scale", instrument.quantityScale());
+                    + ","
+                    + formatFields(
+                            "price_scale", instrument.priceScale(), "quantity_scale", instrument.quantityScale());
         }
         if (command instanceof MarksChunk chunk) {
             return formatFields("type", "marks", "marks_version", chunk.version(), "checksum", chunk.checksum())
@@ -76,7 +78,12 @@ final class ReferenceJson {
                 + ",\"exchange_rates\":"
                 + formatObjects(commit.exchangeRates().stream()
                         .map(rate -> formatFields(
-                                "from_currency", rate.fromCurrency(), "to_currency", rate.toCurrency(), "rate", rate.rate())));
+                                "from_currency",
+                                rate.fromCurrency(),
+                                "to_currency",
+                                rate.toCurrency(),
+                                "rate",
+                                rate.rate())));
     }
 
     private static String formatAction(Command command) {

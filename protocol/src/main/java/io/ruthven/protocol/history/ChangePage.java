@@ -1,14 +1,13 @@
 package io.ruthven.protocol.history;
 
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.FillView;
 import io.ruthven.protocol.command.MarksChunk;
 import io.ruthven.protocol.command.MarksVersion;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.Retirement;
-
-import io.ruthven.protocol.ByteReader;
-import io.ruthven.protocol.ByteWriter;
-import io.ruthven.protocol.command.FillView;
 import io.ruthven.protocol.number.Decimals;
 import java.math.BigDecimal;
 
@@ -35,7 +34,9 @@ public record ChangePage(long nextPosition, int nextRecordIndex) {
         for (long head = reader.readVarLong() - 1; head != -1; head = reader.readVarLong() - 1) {
             position += head >>> 1;
             timestampMicros += (head & 1) == 0 ? 0 : reader.readSignedVarLong();
-            if (reader.getRemaining() > Short.BYTES && bytes[reader.getOffset()] == 0 && bytes[reader.getOffset() + 1] == 0) {
+            if (reader.getRemaining() > Short.BYTES
+                    && bytes[reader.getOffset()] == 0
+                    && bytes[reader.getOffset() + 1] == 0) {
                 reader.skip(Short.BYTES);
                 consumer.acceptReference(position, timestampMicros, Command.decode(reader));
             } else {

@@ -1,13 +1,13 @@
 package io.ruthven.protocol.wire;
 
-import java.util.ArrayList;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
-import java.util.function.Consumer;
 import io.ruthven.protocol.command.ExchangeRate;
-import java.util.List;
 import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.command.MarksVersion;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**

@@ -139,7 +139,9 @@ public sealed interface Query {
      *
      * @param includesReference also selects the commands that change reference data or marks, whatever the filter
      */
-    record Changes(long fromPosition, int fromRecordIndex, long toPosition, HistoryFilter filter, boolean includesReference) implements Query {
+    record Changes(
+            long fromPosition, int fromRecordIndex, long toPosition, HistoryFilter filter, boolean includesReference)
+            implements Query {
         private static final int TYPE = 15;
         private static final int REFERENCE_TYPE = 46;
 
@@ -154,7 +156,9 @@ public sealed interface Query {
 
         @Override
         public void encode(ByteWriter writer) {
-            writer.writeByte(includesReference ? REFERENCE_TYPE : TYPE).writeVarLong(fromPosition).writeVarLong(fromRecordIndex);
+            writer.writeByte(includesReference ? REFERENCE_TYPE : TYPE)
+                    .writeVarLong(fromPosition)
+                    .writeVarLong(fromRecordIndex);
             filter.encode(writer.writeVarLong(toPosition));
         }
     }
@@ -364,7 +368,7 @@ public sealed interface Query {
                         reader.readVarInt(Integer.MAX_VALUE),
                         reader.readVarLong(),
                         HistoryFilter.decode(reader),
- type == Changes.REFERENCE_TYPE);
+                        type == Changes.REFERENCE_TYPE);
             case Recipe.TYPE -> new Recipe(reader.readUnsignedShort(), reader.readUnsignedShort());
             case OpenRead.TYPE -> new OpenRead(reader.readLong(), Selection.decode(reader));
             case ReadPages.TYPE -> ReadPages.decodeFields(reader);

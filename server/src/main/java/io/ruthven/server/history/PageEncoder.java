@@ -65,11 +65,17 @@ sealed interface PageEncoder {
     }
 
     /** Writes a {@link ChangePage} of the rows that {@code filter} selects. */
-    record Changes(ByteWriter page, HistoryFilter filter, ChangePage.Encoder encoder, ByteReader reader, boolean includesReference)
+    record Changes(
+            ByteWriter page,
+            HistoryFilter filter,
+            ChangePage.Encoder encoder,
+            ByteReader reader,
+            boolean includesReference)
             implements PageEncoder {
         static Changes of(HistoryFilter filter, boolean includesReference) {
             ByteWriter page = new ByteWriter();
-            return new Changes(page, filter, new ChangePage.Encoder(page), new ByteReader(new byte[0]), includesReference);
+            return new Changes(
+                    page, filter, new ChangePage.Encoder(page), new ByteReader(new byte[0]), includesReference);
         }
 
         @Override

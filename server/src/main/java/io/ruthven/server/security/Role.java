@@ -18,8 +18,8 @@ public enum Role {
                 return role;
             }
         }
-        throw new IllegalArgumentException(
-                "role '" + name + "' is not one of replica, learner, shard, gateway, reader, administrator, market_data");
+        throw new IllegalArgumentException("role '" + name
+                + "' is not one of replica, learner, shard, gateway, reader, administrator, market_data");
     }
 
     /** Returns whether this is the role of a server, whose principal is named {@code replica-K}. */

@@ -1,23 +1,22 @@
 package io.ruthven.server.sequencer.query;
 
-import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.ByteWriter;
-import java.util.function.Consumer;
-import io.ruthven.protocol.wire.LiveMarks;
-import java.util.stream.LongStream;
-import java.util.function.LongSupplier;
-import io.ruthven.state.catalog.MarksCatalog;
+import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.MarksVersion;
-import java.util.Objects;
-import io.ruthven.state.StateMachine;
-
 import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.LiveMarks;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.UnlistedAction;
+import io.ruthven.state.StateMachine;
 import io.ruthven.state.catalog.ActionCatalog;
+import io.ruthven.state.catalog.MarksCatalog;
 import io.ruthven.state.catalog.ReferenceCatalog;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of queries that concern only reference data. */

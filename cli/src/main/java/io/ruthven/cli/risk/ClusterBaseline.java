@@ -1,0 +1,43 @@
+package io.ruthven.cli.risk;
+
+import io.ruthven.cli.framework.ErrorReporter;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.cut.CutClient;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.risk.scenario.MissingDataException;
+import io.ruthven.risk.scenario.SplitHistory;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches the baseline of the day's profit from a cluster, for cuts at ascending positions. Not thread-safe. */
+final class ClusterBaseline {
+    private final RuthvenClient client;
+    private final CutClient cuts;
+    private @Nullable BaselineTracker tracker;
+
+    ClusterBaseline(RuthvenClient client, CutClient cuts) {
+        this.client = client;
+        this.cuts = cuts;
+    }
+
+    /** Reads no row of {@code cut}. A baseline that is unavailable must not fail a whole day's reports. */
+    EndOfDayBaseline fetchBaseline(Cut cut, String currency, SplitHistory splits) {
+        long position = cut.getHeader().previousEndOfDayPosition();
+        if (position == 0) {
+            return EndOfDayBaseline.NONE;
+        }
+        try {
+            BaselineTracker current = tracker;
+            if (current == null || !current.matchesCut(cut, currency)) {
+                try (Cut endOfDayCut = cuts.getCut(position).join()) {
+                    current = BaselineTracker.fetchView(client, endOfDayCut, currency);
+                }
+                tracker = current;
+            }
+            current.addOpenings(client, cut, splits);
+            return current.getBaseline();
+        } catch (MissingDataException | CompletionException e) {
+            return EndOfDayBaseline.ofUnavailable(ErrorReporter.describeFailure(e));
+        }
+    }
+}
