@@ -112,17 +112,26 @@ public final class EndOfDayJob {
         }
     }
 
+    /** An extract keeps format 1, which all of its readers know, unless that cannot hold the cut. */
     private Result submitPin(String marksVersion, boolean confirmed) {
+        boolean needsFormat2 = context.isSharded() || hasAttributes();
+        Result result =
+                submitPin(marksVersion, needsFormat2 ? CutRoot.FORMAT_VERSION : CreateCut.FORMAT_VERSION, confirmed);
+        return result.reason() == Reason.CUT_TOO_LARGE
+                ? submitPin(marksVersion, CutRoot.FORMAT_VERSION, confirmed)
+                : result;
+    }
+
+    private Result submitPin(String marksVersion, int formatVersion, boolean confirmed) {
         return context.submitCommand(new PinEndOfDay(
                 tradeDate,
                 context.createRequestId(),
                 marksVersion,
-                hasAttributes() ? CutRoot.FORMAT_VERSION : CreateCut.FORMAT_VERSION,
+                formatVersion,
                 request.hasOption(Option.RESTATE),
                 confirmed));
     }
 
-    /** An extract keeps format 1, which all of its readers know, unless that would omit attributes. */
     private boolean hasAttributes() {
         return Feature.ATTRIBUTES.isActiveIn(
                         context.openHistory().findActiveVersion().orElse(0))

@@ -105,6 +105,10 @@ public record JobContext(
                 .isPresent();
     }
 
+    boolean isSharded() {
+        return !client.getConfig().getShards().isEmpty();
+    }
+
     String createRequestId() {
         RandomGenerator random = client.getPlatform().getRandom();
         return "eod-" + new UUID(random.nextLong(), random.nextLong());

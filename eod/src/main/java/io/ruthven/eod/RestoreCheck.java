@@ -5,10 +5,12 @@ import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.EndOfDay;
 import io.ruthven.protocol.command.LedgerSummary;
+import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutFile;
+import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
 import java.io.IOException;
@@ -81,7 +83,10 @@ record RestoreCheck(JobContext context, EndOfDayRequest request, Path directory,
             return;
         }
         Result result =
-                context.submitCommand(new CreateCut(context.createRequestId(), marksVersion, CreateCut.FORMAT_VERSION));
+                context.submitCommand(new CreateCut(context.createRequestId(), marksVersion, CutRoot.FORMAT_VERSION));
+        if (result.reason() == Reason.UNSUPPORTED_VERSION) {
+            result = context.submitCommand(new CreateCut(context.createRequestId(), marksVersion));
+        }
         // The pin fails for the same reason, and explains it.
         if (result.isSuccess()) {
             try (Cut cut = context.downloadCut(result.position())) {

@@ -1,7 +1,6 @@
 package io.ruthven.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.command.Account;
@@ -11,6 +10,7 @@ import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.server.cut.CutSettings;
 import io.ruthven.server.sequencer.context.ReplicaListener;
 import io.ruthven.server.settings.ReplicaSettings;
@@ -19,7 +19,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -63,13 +62,16 @@ class EndOfDayLimitTest {
     }
 
     @Test
-    @Tag("known-issue")
-    void pinsABookTooLargeForFormat1() {
+    void pinsABookTooLargeForFormat1InFormat2AndClosesADate() {
         addAccounts();
 
-        Result result = submitPin("pin", false);
+        Result pin = client.submit(
+                        new PinEndOfDay(tradeDate.plusDays(1), "pin", "", CutRoot.FORMAT_VERSION, false, true))
+                .join();
 
-        assertThatThrownBy(() -> assertThat(result.isSuccess()).isTrue()).isInstanceOf(AssertionError.class);
+        assertThat(client.getCutClient().getCut(pin.position()).join().getRowCount())
+                .isEqualTo(1);
+        cluster.applyCommand(new CloseDates(tradeDate.plusDays(1), pin.position(), "", true));
     }
 
     private Result submitPin(String requestId, boolean restate) {

@@ -202,12 +202,9 @@ final class AdminCommandHandler {
         };
     }
 
-    /** Shard servers render only the cuts at markers, and no history can be deleted before an end of day. */
+    /** Shard servers render only the cuts at markers. */
     private static boolean needsLocalRows(Command command) {
-        return command instanceof PinEndOfDay
-                || command instanceof FreezeDates
-                || command instanceof CloseDates
-                || command instanceof DeleteHistory
+        return command instanceof DeleteHistory
                 || command instanceof CreatePastCut
                 || (command instanceof ChecksumReport report && report.subject() == ChecksumReport.Subject.CUT);
     }

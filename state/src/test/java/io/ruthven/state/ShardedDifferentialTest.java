@@ -3,14 +3,12 @@ package io.ruthven.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.command.AliasCheck;
-import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.StartSharding;
 import io.ruthven.protocol.command.Trade;
 import io.ruthven.protocol.slice.Slices;
-import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -53,14 +51,13 @@ class ShardedDifferentialTest {
                         CommandType.UPDATE_ACCOUNT);
         assertThat(listTypes("UNSUPPORTED_WHEN_SHARDED"))
                 .isSubsetOf(
-                        CommandType.PIN_END_OF_DAY,
-                        CommandType.FREEZE_DATES,
-                        CommandType.CLOSE_DATES,
                         CommandType.DELETE_HISTORY,
                         CommandType.DELETE_UNUSED_HISTORY,
                         CommandType.CREATE_PAST_CUT,
                         CommandType.CREATE_FORMAT_2_PAST_CUT,
                         CommandType.CHECKSUM_REPORT);
+        assertThat(listTypes("APPLIED"))
+                .contains(CommandType.PIN_END_OF_DAY, CommandType.FREEZE_DATES, CommandType.CLOSE_DATES);
         assertThat(outcomes).contains("FILL ROW_HAS_BALANCE", "OPENING_POSITION ROW_HAS_BALANCE", "renewal");
     }
 
@@ -94,15 +91,8 @@ class ShardedDifferentialTest {
         int sliceCount = seed % 16 == 15 ? Slices.BUCKET_COUNT : 1 << seed % 4;
         TopologyComparison comparison = new TopologyComparison(
                 seed, new StartSharding(sliceCount, ALLOWANCES.get(seed % ALLOWANCES.size())), outcomes);
-        LocalDate firstOpenDate = Commands.DATE;
         for (int commandCount = 0; commandCount < COMMAND_COUNT; commandCount++) {
-            for (Command command : generator.apply(comparison.getPosition())) {
-                comparison.submitCommand(command);
-                if (command instanceof CloseDates close && close.tradeDate().isAfter(firstOpenDate)) {
-                    firstOpenDate = close.tradeDate();
-                    comparison.closeDatesBefore(firstOpenDate);
-                }
-            }
+            generator.apply(comparison.getPosition()).forEach(comparison::submitCommand);
         }
         comparison.finish();
     }

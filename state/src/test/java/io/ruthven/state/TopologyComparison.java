@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.AdvanceLogTime;
 import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.CheckpointSlices;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.ReleaseRows;
 import io.ruthven.protocol.command.Result;
@@ -20,17 +22,9 @@ import io.ruthven.protocol.command.WatchRows;
 import io.ruthven.protocol.command.WatchTarget;
 import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.cut.RowBatch;
-import io.ruthven.rows.position.PositionSettings;
-import io.ruthven.rows.position.PositionStore;
-import io.ruthven.state.catalog.ClosedDates;
 import io.ruthven.state.catalog.RowCatalog;
 import io.ruthven.state.catalog.Watch;
 import io.ruthven.state.client.DeferredClients;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -91,6 +85,14 @@ final class TopologyComparison {
         outcomes.add(command.getType() + " submitted");
         if (command instanceof CreateCut cut) {
             tryCommand(new Lease(new CreateCut(cut.requestId(), cut.marksVersion(), CutRoot.FORMAT_VERSION)));
+        } else if (command instanceof PinEndOfDay pin) {
+            tryCommand(new Lease(new PinEndOfDay(
+                    pin.tradeDate(),
+                    pin.requestId(),
+                    pin.marksVersion(),
+                    CutRoot.FORMAT_VERSION,
+                    pin.restate(),
+                    pin.confirmed())));
         } else if (!(command instanceof WatchCommand)) {
             tryCommand(new Lease(command));
         }
@@ -101,32 +103,6 @@ final class TopologyComparison {
         while (!unreleasedWatchIds.isEmpty() && random.nextInt(1 + seed % 7) < unreleasedWatchIds.size()) {
             applyInternal(new ReleaseRows(unreleasedWatchIds.remove(random.nextInt(unreleasedWatchIds.size()))));
         }
-    }
-
-    /** A sharded cluster has no end of day, which a retirement needs, so this edits a checkpoint of each machine. */
-    void closeDatesBefore(LocalDate date) {
-        tryCommand(new Lease(new Checkpoint()));
-        lastClosedEpochDay = (int) date.toEpochDay() - 1;
-        for (StateFixture fixture : List.of(unsharded, sharded.state, restored)) {
-            ByteArrayOutputStream edited = new ByteArrayOutputStream();
-            try {
-                ReplicatedState state = StateSnapshot.readState(
-                        new ByteArrayInputStream(fixture.checkpoints.get(getPosition())),
-                        fixture.history,
-                        new PositionStore(PositionSettings.createSmall(1), Runnable::run),
-                        () -> {});
-                state.getLedger()
-                        .closeDates(new ClosedDates((int) date.toEpochDay(), getPosition(), 0), LocalDate.EPOCH);
-                try (StateSnapshot snapshot = new StateSnapshot(state)) {
-                    snapshot.writeTo(edited);
-                }
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-            fixture.checkpoints.put(getPosition(), edited.toByteArray());
-            fixture.restoreLastCheckpoint(1);
-        }
-        beginEntry();
     }
 
     void finish() {
@@ -154,6 +130,8 @@ final class TopologyComparison {
         }
         unreleasedWatchIds.addAll(lease.watchIds);
         compareResult(command, result);
+        lastClosedEpochDay =
+                (int) sharded.state.machine.getSummary().firstOpenDate().toEpochDay() - 1;
         compareRows();
         if (sharded.state.checkpoints.containsKey(getPosition())) {
             applyRestoredBatch();
@@ -176,7 +154,7 @@ final class TopologyComparison {
 
     /** The records are the change stream. */
     private void compareResult(Command command, Result result) {
-        if (sharded.state.checkpoints.containsKey(getPosition()) && !(command instanceof Checkpoint)) {
+        if (command instanceof CheckpointSlices && result.isSuccess()) {
             unsharded.requireApplied(new Checkpoint());
             return;
         }

@@ -54,7 +54,6 @@ class ShardedCommandsTest {
     @CsvSource(delimiter = '|', textBlock = """
             cut create --cut-format 1 --output OUTPUT | takes cuts only in format 2
             cut create --at-position 9 --output OUTPUT | unsupported_when_sharded
-            eod --trade-date 2026-03-02 --output-directory OUTPUT | unsupported_when_sharded
             backup --output-directory OUTPUT | does not support backup
             history delete --through-position 9 | unsupported_when_sharded
             """)

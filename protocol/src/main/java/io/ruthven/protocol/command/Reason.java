@@ -77,7 +77,7 @@ public enum Reason {
             "the instrument has more than 100,000 rows, and a sharded cluster does not support a corporate action on as many",
             UNSUPPORTED_VERSION),
     UNSUPPORTED_WHEN_SHARDED(
-            "a sharded cluster does not support end of day, past cuts, history deletion or checksum reports of cuts",
+            "a sharded cluster does not support past cuts, history deletion or checksum reports of cuts",
             UNSUPPORTED_VERSION),
     CUT_FORMAT_2_REQUIRED("a sharded cluster takes cuts only in format 2", UNSUPPORTED_VERSION),
     NOT_SHARDED("the cluster has no shard servers; only a new cluster can have them", UNSUPPORTED_VERSION),
@@ -87,7 +87,7 @@ public enum Reason {
     DIGEST_MISMATCH("the row digest of a slice differs from that of the voters", CONTENTS_DIFFER),
     UNDEFINED_SOURCE("the source is not defined; run 'source define' first", FORBIDDEN),
     CUT_TOO_LARGE(
-            "an end-of-day cut has format 1, which holds about 256 million rows at 10 per account, and the book is larger; nothing was pinned, and 'cut create --cut-format 2' still exports the positions",
+            "cut format 1 holds about 256 million rows at 10 per account, and the book is larger; nothing was pinned, so request format 2",
             UNSUPPORTED_VERSION),
     ID_RECIPE_DIFFERS(
             "the source builds the IDs of this trade date by another recipe; replay the report with a gateway of this release",

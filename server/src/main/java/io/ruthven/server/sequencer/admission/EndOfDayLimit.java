@@ -1,5 +1,6 @@
 package io.ruthven.server.sequencer.admission;
 
+import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
@@ -8,7 +9,7 @@ import io.ruthven.state.StateMachine;
 import io.ruthven.state.catalog.ReferenceCatalog;
 import io.ruthven.storage.file.CorruptFileException;
 
-/** Keeps the leader from logging the pin of an end-of-day cut that format 1, its only format, cannot hold. */
+/** Keeps the leader from logging the pin of an end-of-day cut in format 1 if that format cannot hold it. */
 final class EndOfDayLimit {
     /** For the header, sources, exchange rates, and the commands that are admitted but not yet applied. */
     private static final int RESERVED_PART_COUNT = 100;
@@ -21,6 +22,7 @@ final class EndOfDayLimit {
         if (batch.namesMarks()
                 && !batch.commands.hasEarlyResult(index)
                 && batch.commands.getCommand(index) instanceof PinEndOfDay pin
+                && pin.formatVersion() == CreateCut.FORMAT_VERSION
                 && !state.isSharded()
                 && estimatePartCount(state) > maxPartCount
                 && !isRepeated(pin, state)) {
