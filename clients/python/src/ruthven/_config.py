@@ -12,7 +12,7 @@ from ruthven.errors import ConfigError
 _ADDRESS = re.compile(r"(replica|learner)\.\d+\.(http_)?address")
 _KNOWN_SETTING = re.compile(
     _ADDRESS.pattern
-    + r"|(replica|learner)\.\d+\.(site|standby_after_s)|shard\.\d+\.(address|failure_domain)|slices"
+    + r"|(replica|learner)\.\d+\.(site|standby_after_s)|shard\.\d+\.(address|failure_domain|site)|slices"
     + r"|tls|cluster_id|credentials_directory|principal|server\..+"
 )
 _DEFAULT_SITE = "main"

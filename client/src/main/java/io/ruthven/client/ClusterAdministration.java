@@ -40,16 +40,26 @@ final class ClusterAdministration {
     }
 
     CompletableFuture<ClusterStatus> getStatus() {
-        return getStatus(List::of);
+        return pollStatus(List::of, false);
     }
 
-    /** Also asks {@code learnerIds}, over connections that last for this call. */
+    /** Also asks {@code learnerIds}, over connections that last for this call, and waits only briefly for silent servers. */
     CompletableFuture<ClusterStatus> getStatus(Supplier<List<Integer>> learnerIds) {
+        return pollStatus(learnerIds, true);
+    }
+
+    private CompletableFuture<ClusterStatus> pollStatus(
+            Supplier<List<Integer>> learnerIds, boolean abandonsSilentServers) {
         Supplier<List<Integer>> replicaIds = () -> Stream.concat(
                         sessions.getSessions().stream().map(ReplicaSession::getReplicaId), learnerIds.get().stream())
                 .distinct()
                 .toList();
-        return new StatusPoll(sessions, platform.getClock(), Math.min(timeoutNs, MAX_STATUS_TIMEOUT_NS))
+        return new StatusPoll(
+                        sessions,
+                        loop,
+                        platform.getClock(),
+                        Math.min(timeoutNs, MAX_STATUS_TIMEOUT_NS),
+                        abandonsSilentServers)
                 .pollReplicas(replicaIds);
     }
 

@@ -161,6 +161,10 @@ final class ClusterSessions {
         return session.openConnection().call(request, type, timeoutNs);
     }
 
+    ClusterConfig getConfig() {
+        return config;
+    }
+
     RequestConnection connectSession(int replicaId, RequestConnection.Observer observer) {
         return new RequestConnection(dialer, loop, replicaId, Purpose.SESSION, history.getClusterId(), observer);
     }

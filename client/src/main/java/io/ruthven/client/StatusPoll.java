@@ -1,10 +1,12 @@
 package io.ruthven.client;
 
+import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.runtime.Clock;
+import io.ruthven.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,13 +23,18 @@ final class StatusPoll {
     private static final long MAX_ANSWER_AGE_NS = 500_000_000;
 
     private final ClusterSessions sessions;
+    private final EventLoop loop;
     private final Clock clock;
     private final long timeoutNs;
+    private final boolean abandonsSilentServers;
     private final SortedMap<Integer, ReplicaStatus> replicas = new TreeMap<>();
     private final SortedMap<Integer, String> unreachable = new TreeMap<>();
     private final Map<Integer, Long> arrivalTimesNs = new HashMap<>();
 
-    StatusPoll(ClusterSessions sessions, Clock clock, long timeoutNs) {
+    /** If {@code abandonsSilentServers}, a server that the voters do not hear gets less than {@code timeoutNs}. */
+    StatusPoll(ClusterSessions sessions, EventLoop loop, Clock clock, long timeoutNs, boolean abandonsSilentServers) {
+        this.loop = loop;
+        this.abandonsSilentServers = abandonsSilentServers;
         this.sessions = sessions;
         this.clock = clock;
         this.timeoutNs = timeoutNs;
@@ -48,12 +55,49 @@ final class StatusPoll {
     }
 
     private CompletableFuture<Void> requestStatuses(List<Integer> replicaIds) {
-        return CompletableFuture.allOf(replicaIds.stream()
-                .map(id -> sessions.callReplica(id, new Request.GetStatus(), ReplicaStatus.class, timeoutNs)
+        Map<Integer, CompletableFuture<ReplicaStatus>> answers = new TreeMap<>();
+        // A copy, so that abandoning it leaves the call to end, and to close its connection, by its own timeout.
+        replicaIds.forEach(id -> answers.put(
+                id,
+                sessions.callReplica(id, new Request.GetStatus(), ReplicaStatus.class, timeoutNs)
+                        .copy()));
+        return CompletableFuture.allOf(answers.entrySet().stream()
+                .map(answer -> answer.getValue()
                         .handle((status, error) -> error == null
-                                ? recordStatus(id, status)
-                                : recordFailure(id, String.valueOf(error.getMessage()))))
+                                ? recordStatus(answer.getKey(), status)
+                                : recordFailure(
+                                        answer.getKey(),
+                                        String.valueOf(RequestFailedException.fromCause(error)
+                                                .getMessage())))
+                        .thenRun(() -> scheduleAbandonment(answers)))
                 .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private void scheduleAbandonment(Map<Integer, CompletableFuture<ReplicaStatus>> answers) {
+        if (!abandonsSilentServers || sessions.isClosed()) {
+            return;
+        }
+        SilenceDetector detector = SilenceDetector.fromAnswers(sessions.getConfig(), replicas.values());
+        List<Integer> silentIds = answers.entrySet().stream()
+                .filter(answer -> !answer.getValue().isDone() && detector.isSilent(answer.getKey()))
+                .map(Map.Entry::getKey)
+                .toList();
+        if (!silentIds.isEmpty()) {
+            loop.schedule(detector.getTimeoutNs(), () -> abandonServers(answers, silentIds));
+        }
+    }
+
+    /** Spares those that a later answer has reported as reachable. */
+    private void abandonServers(Map<Integer, CompletableFuture<ReplicaStatus>> answers, List<Integer> silentIds) {
+        SilenceDetector detector = SilenceDetector.fromAnswers(sessions.getConfig(), replicas.values());
+        answers.forEach((id, answer) -> {
+            if (silentIds.contains(id) && detector.isSilent(id)) {
+                answer.completeExceptionally(new RequestFailedException(
+                        ErrorCode.UNAVAILABLE,
+                        "replica " + id + " does not answer, and the voters do not hear "
+                                + (sessions.getVoterIds().contains(id) ? "it" : "its site") + " either"));
+            }
+        });
     }
 
     private @Nullable ReplicaStatus recordStatus(int id, ReplicaStatus status) {

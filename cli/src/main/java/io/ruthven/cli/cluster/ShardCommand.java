@@ -9,6 +9,7 @@ import io.ruthven.cli.framework.UsageException;
 import io.ruthven.cli.local.LearnerRegistration;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterProperties;
+import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.client.config.ShardAddress;
 import io.ruthven.protocol.command.CheckpointSlices;
@@ -49,6 +50,12 @@ public final class ShardCommand {
         @Option(names = "--failure-domain", required = true, paramLabel = "NAME", description = "Such as its rack.")
         private String failureDomain;
 
+        @Option(
+                names = "--site",
+                paramLabel = "NAME",
+                description = "Slices spread their copies over the sites (default: main).")
+        private String site = LearnerAddress.DEFAULT_SITE;
+
         @Option(names = "--id", paramLabel = "K", description = "Its ID (default: the next).")
         private @Nullable Integer id;
 
@@ -67,7 +74,7 @@ public final class ShardCommand {
             int shardId = id != null ? id : LearnerRegistration.findNextId(configFile);
             try {
                 ShardAddress shard = new ShardAddress(
-                        new ReplicaAddress(shardId, ReplicaAddress.parseAddress(address), null), failureDomain);
+                        new ReplicaAddress(shardId, ReplicaAddress.parseAddress(address), null, site), failureDomain);
                 Path secretFile = LearnerRegistration.addShard(configFile, shard, certificateFile);
                 printResult(new JsonObject()
                         .put("id", shardId)

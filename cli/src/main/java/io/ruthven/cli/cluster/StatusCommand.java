@@ -29,14 +29,17 @@ public final class StatusCommand extends ClientCommand {
         ClusterStatus status = client.getStatusWithLearners().join();
         ClusterConfig config = client.getConfig();
         SliceHealth slices = findSliceHealth(client, status);
-        IntFunction<JsonObject> describer =
-                id -> config.isShard(id) ? describeShardHealth(slices, id) : describeHealth(status, id);
+        IntFunction<JsonObject> describer = id -> new JsonObject()
+                .put("site", config.hasAddress(id) ? config.getSite(id) : null)
+                .putAll(config.isShard(id) ? describeShardHealth(slices, id) : describeHealth(status, id));
         Map<Integer, JsonObject> replicas = new TreeMap<>();
         status.replicas()
                 .forEach(replica -> replicas.put(
                         replica.replicaId(), describeReplica(status, replica, describer.apply(replica.replicaId()))));
         status.unreachable()
                 .forEach((id, cause) -> replicas.put(id, describeUnreachable(id, cause, describer.apply(id))));
+        Map<Integer, String> sites = new TreeMap<>();
+        replicas.keySet().stream().filter(config::hasAddress).forEach(id -> sites.put(id, config.getSite(id)));
         OptionalInt leaderId = status.findLeaderId();
         OptionalInt version = status.findStateMachineVersion();
         Optional<ClusterHealth> health = status.findHealth();
@@ -54,7 +57,13 @@ public final class StatusCommand extends ClientCommand {
                 .put("voters", status.voterIds())
                 .put("preferred_site", findPreferredSite(config))
                 .putAll(config.getShards().isEmpty() ? new JsonObject() : describeSlices(slices))
-                .put("replicas", List.copyOf(replicas.values())));
+                .put("replicas", List.copyOf(replicas.values()))
+                .put(
+                        "remedies",
+                        new Remedies(status, sites)
+                                .listRemedies().stream()
+                                        .map(Remedies.Remedy::toJson)
+                                        .toList()));
         return ExitStatus.fromSuccess(
                 status.replicas().stream().anyMatch(replica -> !config.isShard(replica.replicaId())));
     }

@@ -6,6 +6,7 @@ import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.UsageException;
 import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.client.config.ClusterProperties;
+import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.client.config.ShardAddress;
 import io.ruthven.client.config.ShardTopology;
@@ -32,7 +33,7 @@ public final class InitCommand extends BaseCommand {
 
     @Option(
             names = "--addresses",
-            paramLabel = "HOST:PORT",
+            paramLabel = "HOST:PORT[@SITE]",
             split = ",",
             required = true,
             description = "The address of each replica, in ID order. A replica serves HTTP on PORT + 1.")
@@ -40,7 +41,7 @@ public final class InitCommand extends BaseCommand {
 
     @Option(
             names = "--shard-addresses",
-            paramLabel = "HOST:PORT@DOMAIN",
+            paramLabel = "HOST:PORT@[SITE/]DOMAIN",
             split = ",",
             description =
                     "Keep the rows on these shard servers, in at least 3 failure domains. Their IDs follow the replicas'.")
@@ -92,8 +93,11 @@ public final class InitCommand extends BaseCommand {
                 if (!used.add(address)) {
                     throw new IllegalArgumentException(fields[0] + " is used by another server");
                 }
+                String[] location = fields[1].split("/", 2);
+                String site = location.length == 2 ? location[0] : LearnerAddress.DEFAULT_SITE;
                 shards.add(new ShardAddress(
-                        new ReplicaAddress(replicas.size() + shards.size() + 1, address, null), fields[1]));
+                        new ReplicaAddress(replicas.size() + shards.size() + 1, address, null, site),
+                        location[location.length - 1]));
             }
             return new ShardTopology(
                     shards,
@@ -112,7 +116,8 @@ public final class InitCommand extends BaseCommand {
         List<InetSocketAddress> used = new ArrayList<>();
         for (String text : addresses) {
             try {
-                InetSocketAddress address = ReplicaAddress.parseAddress(text.strip());
+                String[] fields = text.strip().split("@", 2);
+                InetSocketAddress address = ReplicaAddress.parseAddress(fields[0]);
                 InetSocketAddress http =
                         InetSocketAddress.createUnresolved(address.getHostString(), address.getPort() + 1);
                 if (used.contains(address) || used.contains(http)) {
@@ -120,7 +125,11 @@ public final class InitCommand extends BaseCommand {
                             "--addresses: " + text + " overlaps another replica, which uses PORT and PORT + 1");
                 }
                 used.addAll(List.of(address, http));
-                replicas.add(new ReplicaAddress(replicas.size() + 1, address, http));
+                replicas.add(new ReplicaAddress(
+                        replicas.size() + 1,
+                        address,
+                        http,
+                        fields.length == 2 ? fields[1] : LearnerAddress.DEFAULT_SITE));
             } catch (IllegalArgumentException e) {
                 throw new UsageException("--addresses: " + e.getMessage());
             }

@@ -162,7 +162,7 @@ public final class ClusterConfig {
         return servers.findAddress(serverId) != null;
     }
 
-    /** Returns the site of a voter or learner. */
+    /** Returns the site of a voter, learner or shard server. */
     public String getSite(int replicaId) {
         return resolveReplica(replicaId).site();
     }

@@ -132,12 +132,16 @@ public record ClusterProperties(
         return String.join("\n", lines) + "\n";
     }
 
-    /** Returns the lines that define {@code voter}. They omit the default site, because release 0.3.0 refuses the setting. */
+    /** Returns the lines that define {@code voter}. */
     public static String formatVoter(ReplicaAddress voter) {
-        String text = formatReplica(VOTER_PREFIX, voter);
-        return voter.site().equals(LearnerAddress.DEFAULT_SITE)
-                ? text
-                : text + "\n" + VOTER_PREFIX + voter.id() + ".site=" + voter.site();
+        return formatReplica(VOTER_PREFIX, voter) + formatSite(VOTER_PREFIX, voter);
+    }
+
+    /** Returns a further line, or nothing for the default site, because release 0.3.0 refuses the setting. */
+    static String formatSite(String prefix, ReplicaAddress server) {
+        return server.site().equals(LearnerAddress.DEFAULT_SITE)
+                ? ""
+                : "\n" + prefix + server.id() + ".site=" + server.site();
     }
 
     static String formatReplica(String prefix, ReplicaAddress replica) {
@@ -168,7 +172,8 @@ public record ClusterProperties(
     private static ShardTopology takeTopology(Settings settings) {
         List<ShardAddress> shards = listIds(settings, ShardAddress.PREFIX)
                 .map(id -> new ShardAddress(
-                        takeReplica(settings, ShardAddress.PREFIX, id),
+                        takeReplica(settings, ShardAddress.PREFIX, id)
+                                .withSite(takeSite(settings, ShardAddress.PREFIX, id)),
                         settings.takeRequired(ShardAddress.PREFIX + id + ".failure_domain", Function.identity())))
                 .toList();
         return new ShardTopology(
@@ -182,9 +187,8 @@ public record ClusterProperties(
         List<Integer> ids = listIds(settings, VOTER_PREFIX).toList();
         return (ids.isEmpty() ? List.of(1) : ids)
                 .stream()
-                        .map(id -> takeReplica(settings, VOTER_PREFIX, id)
-                                .withSite(settings.takeOptional(VOTER_PREFIX + id + ".site", Function.identity())
-                                        .orElse(LearnerAddress.DEFAULT_SITE)))
+                        .map(id ->
+                                takeReplica(settings, VOTER_PREFIX, id).withSite(takeSite(settings, VOTER_PREFIX, id)))
                         .toList();
     }
 
@@ -192,11 +196,14 @@ public record ClusterProperties(
         return listIds(settings, LEARNER_PREFIX)
                 .map(id -> new LearnerAddress(
                         takeReplica(settings, LEARNER_PREFIX, id),
-                        settings.takeOptional(LEARNER_PREFIX + id + ".site", Function.identity())
-                                .orElse(LearnerAddress.DEFAULT_SITE),
+                        takeSite(settings, LEARNER_PREFIX, id),
                         settings.takeOptional(LEARNER_PREFIX + id + ".standby_after_s", Integer::valueOf)
                                 .orElse(0)))
                 .toList();
+    }
+
+    private static String takeSite(Settings settings, String prefix, int id) {
+        return settings.takeOptional(prefix + id + ".site", Function.identity()).orElse(LearnerAddress.DEFAULT_SITE);
     }
 
     private static ReplicaAddress takeReplica(Settings settings, String prefix, int id) {

@@ -5,7 +5,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Where a replica listens. It serves no HTTP if {@code httpAddress} is null. {@code site} is that of a voter. */
+/** Where a replica listens. It serves no HTTP if {@code httpAddress} is null. {@code site} is that of a voter or shard server. */
 public record ReplicaAddress(
         int id, InetSocketAddress address, @Nullable InetSocketAddress httpAddress, String site) {
     private static final Pattern HOST_AND_PORT = Pattern.compile("(?:([\\w.-]+)|\\[([\\p{XDigit}:.]+)\\]):(\\d{1,5})");

@@ -39,14 +39,14 @@ record Servers(List<ReplicaAddress> voters, List<LearnerAddress> learners, List<
             ReplicaAddress address = listAddresses()
                     .filter(configured -> configured.id() == server.id())
                     .findFirst()
-                    .map(configured -> configured.withSite(LearnerAddress.DEFAULT_SITE))
                     .orElseGet(() -> parseAddresses(server));
             if (directory.voterIds().contains(server.id())) {
                 merged.voters.add(address.withSite(server.location()));
             } else if (server.kind() == Kind.SHARD) {
                 merged.shards.add(new ShardAddress(address, server.location()));
             } else if (server.kind() == Kind.LEARNER && !directory.removedIds().contains(server.id())) {
-                merged.learners.add(new LearnerAddress(address, server.location()));
+                merged.learners.add(
+                        new LearnerAddress(address.withSite(LearnerAddress.DEFAULT_SITE), server.location()));
             }
         }
         return new Servers(List.copyOf(merged.voters), List.copyOf(merged.learners), List.copyOf(merged.shards));

@@ -1,6 +1,6 @@
 package io.ruthven.client.config;
 
-/** Where a shard server listens. The copies of a slice lie in different {@code failureDomain}s, such as racks. */
+/** Where a shard server listens. The copies of a slice lie in different {@code failureDomain}s, such as racks, and in as many sites as possible. */
 public record ShardAddress(ReplicaAddress replica, String failureDomain) {
     static final String PREFIX = "shard.";
 
@@ -17,9 +17,13 @@ public record ShardAddress(ReplicaAddress replica, String failureDomain) {
         return replica.id();
     }
 
+    public String getSite() {
+        return replica.site();
+    }
+
     /** Returns the lines of cluster.properties that define this shard server. */
     public String formatText() {
         return ClusterProperties.formatReplica(PREFIX, replica) + "\n" + PREFIX + getId() + ".failure_domain="
-                + failureDomain;
+                + failureDomain + ClusterProperties.formatSite(PREFIX, replica);
     }
 }

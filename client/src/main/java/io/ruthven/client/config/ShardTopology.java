@@ -1,7 +1,9 @@
 package io.ruthven.client.config;
 
 import io.ruthven.protocol.slice.Slices;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -29,6 +31,15 @@ public record ShardTopology(List<ShardAddress> shards, int sliceCount) {
         if (!shards.isEmpty() && domainCount < Slices.COPY_COUNT) {
             throw new IllegalArgumentException("shard servers need at least " + Slices.COPY_COUNT
                     + " failure domains, one for each copy of a slice; found " + domainCount);
+        }
+        Map<String, String> sitesByDomain = new HashMap<>();
+        for (ShardAddress shard : shards) {
+            String site = sitesByDomain.computeIfAbsent(shard.failureDomain(), domain -> shard.getSite());
+            if (!site.equals(shard.getSite())) {
+                throw new IllegalArgumentException(
+                        "failure domain '" + shard.failureDomain() + "' has servers in the sites '" + site + "' and '"
+                                + shard.getSite() + "'; give each site's domains names of their own");
+            }
         }
     }
 

@@ -28,6 +28,7 @@ class ClusterConfigTest {
             shard.2.address=localhost:2 | setting shard.2.failure_domain is missing
             shard.2.address=localhost:2;shard.2.failure_domain=a | at least 3 failure domains, one for each copy of a slice; found 1
             shard.2.address=localhost:2;shard.2.failure_domain=a;shard.2.http_address=localhost:3 | has no HTTP port
+            shard.2.address=localhost:2;shard.2.failure_domain=a;shard.2.site=a b | site 'a b' must have
             slices=4 | a slice count of 4 requires shard servers
             slices=3 | power of two up to 256, not 3
             0123456789abcdef | a line is not of the form name=value
@@ -51,6 +52,7 @@ class ClusterConfigTest {
                 shard.3.failure_domain=a
                 shard.4.address=localhost:4
                 shard.4.failure_domain=b
+                shard.4.site=west
                 """;
         ClusterProperties properties = ClusterProperties.parse(text);
 
@@ -59,6 +61,12 @@ class ClusterConfigTest {
                 .containsExactly(3, 4, 10);
         assertThat(properties.topology().sliceCount()).isEqualTo(256);
         assertThat(ClusterProperties.parse(properties.formatText())).isEqualTo(properties);
+        assertThat(properties.topology().shards())
+                .extracting(ShardAddress::getSite)
+                .containsExactly("main", "west", "main");
+        assertThatThrownBy(
+                        () -> ClusterProperties.parse(text + "shard.5.address=localhost:5\nshard.5.failure_domain=b"))
+                .hasMessageStartingWith("failure domain 'b' has servers in the sites 'west' and 'main'");
         assertThatThrownBy(() -> ClusterProperties.parse(text + "learner.3.address=localhost:5"))
                 .hasMessage("ID 3 names both a learner and a shard server");
         assertThatThrownBy(() -> ClusterProperties.parse(text.replace("shard.3.", "shard.1.")))

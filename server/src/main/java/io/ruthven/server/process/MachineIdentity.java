@@ -36,14 +36,23 @@ final class MachineIdentity {
         if (Files.isDirectory(interfacesDirectory)) {
             try (Stream<Path> interfaces = Files.list(interfacesDirectory)) {
                 for (Path path : interfaces.toList()) {
-                    if (Files.exists(path.resolve("device"))
-                            && readLines(path.resolve("addr_assign_type")).equals(PERMANENT_ADDRESS)) {
-                        addresses.addAll(readLines(path.resolve("address")));
+                    if (Files.exists(path.resolve("device"))) {
+                        addresses.addAll(readPermanentAddress(path));
                     }
                 }
             }
         }
         return addresses.stream().sorted().toList();
+    }
+
+    /** A bond gives all its ports the address of whichever came up first, and keeps their own in another file. */
+    private static List<String> readPermanentAddress(Path interfaceDirectory) throws IOException {
+        List<String> ownAddress = readLines(interfaceDirectory.resolve("bonding_slave/perm_hwaddr"));
+        return ownAddress.isEmpty()
+                        && readLines(interfaceDirectory.resolve("addr_assign_type"))
+                                .equals(PERMANENT_ADDRESS)
+                ? readLines(interfaceDirectory.resolve("address"))
+                : ownAddress;
     }
 
     private static List<String> readLines(Path file) throws IOException {

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 class MachineIdentityTest {
     private static final int PERMANENT = 0;
     private static final int RANDOM = 1;
+    private static final int SET = 3;
 
     @TempDir
     private Path root;
@@ -33,6 +34,19 @@ class MachineIdentityTest {
         assertThat(readIdentity("boot-1", "02:00:00:00:00:01", RANDOM))
                 .isEqualTo(readIdentity("boot-1", "02:00:00:00:00:02", RANDOM))
                 .isNotEqualTo(readIdentity("boot-2", "02:00:00:00:00:01", RANDOM));
+    }
+
+    @Test
+    void bondedPortCountsWithItsOwnAddressWhicheverTheBondTakes() throws IOException {
+        String unbonded = readIdentity("boot-1", "02:00:00:00:00:01", PERMANENT);
+        Path ownAddressFile = Files.createDirectories(root.resolve("sys/class/net/eth0/bonding_slave"))
+                .resolve("perm_hwaddr");
+        Files.writeString(ownAddressFile, "02:00:00:00:00:01\n");
+
+        assertThat(readIdentity("boot-2", "02:00:00:00:00:01", SET)).isEqualTo(unbonded);
+        assertThat(readIdentity("boot-3", "02:00:00:00:00:02", SET)).isEqualTo(unbonded);
+        Files.writeString(ownAddressFile, "02:00:00:00:00:03\n");
+        assertThat(readIdentity("boot-3", "02:00:00:00:00:02", SET)).isNotEqualTo(unbonded);
     }
 
     private String readIdentity(String bootId, String address, int addressType) throws IOException {

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Machines, named by host, and the directed links between them. As in TCP, a blocked link delays data and loses none. */
@@ -36,6 +37,7 @@ public final class Network {
     private final Map<String, LimitedLink> limitedLinks = new HashMap<>();
     private final List<Runnable> retransmissions = new ArrayList<>();
     private BiPredicate<String, String> blockedLinks = (sender, recipient) -> false;
+    private ToLongBiFunction<String, String> distancesNs = (sender, recipient) -> 0;
     private FrameInterceptor interceptor = FrameInterceptor.NONE;
 
     /** Draws the latency and the socket buffer size from the seed. {@code frameObserver} sees every frame sent. */
@@ -50,6 +52,11 @@ public final class Network {
     public void setPartition(BiPredicate<String, String> blockedLinks) {
         this.blockedLinks = blockedLinks;
         retransmitBlockedPackets();
+    }
+
+    /** Adds a fixed one-way delay to the packets from one host to another. */
+    public void setDistances(ToLongBiFunction<String, String> distancesNs) {
+        this.distancesNs = distancesNs;
     }
 
     public void healPartition() {
@@ -123,7 +130,8 @@ public final class Network {
 
     /** Runs {@code arrival} once a packet has got from one host to the other. */
     void sendPacket(String senderHost, String recipientHost, Runnable arrival) {
-        scheduler.scheduleEvent(scheduler.drawDelayNs(typicalLatencyNs), () -> {
+        long delayNs = scheduler.drawDelayNs(typicalLatencyNs) + distancesNs.applyAsLong(senderHost, recipientHost);
+        scheduler.scheduleEvent(delayNs, () -> {
             if (isPowered(recipientHost)
                     && !isolatedHosts.contains(senderHost)
                     && !isolatedHosts.contains(recipientHost)

@@ -35,7 +35,7 @@ final class InitialPlacement {
     }
 
     /**
-     * Gives each copy to the server with the fewest among the failure domains that its slice does not use yet. A hash
+     * Gives each copy to the server with the fewest among the sites, or else the failure domains, that its slice does not use yet. A hash
      * breaks ties, so that the slices of a failed server have their other copies on many servers.
      */
     private static Map<Integer, List<Integer>> placeCopies(ShardTopology topology) {
@@ -45,16 +45,21 @@ final class InitialPlacement {
                 shard -> Objects.requireNonNull(slicesByShardId.get(shard.getId()));
         for (int slice = 0; slice < topology.sliceCount(); slice++) {
             long seed = Slices.mixBits(slice + 1L);
+            Set<String> usedSites = new HashSet<>();
             Set<String> usedDomains = new HashSet<>();
             List<ShardAddress> candidates = topology.shards().stream()
                     .sorted(Comparator.<ShardAddress>comparingInt(
                                     shard -> getSlices.apply(shard).size())
                             .thenComparingLong(shard -> Slices.mixBits(seed + shard.getId())))
                     .toList();
-            for (ShardAddress shard : candidates) {
-                if (usedDomains.size() < Slices.COPY_COUNT && usedDomains.add(shard.failureDomain())) {
-                    getSlices.apply(shard).add(slice);
-                }
+            while (usedDomains.size() < Slices.COPY_COUNT) {
+                ShardAddress shard = candidates.stream()
+                        .filter(candidate -> !usedDomains.contains(candidate.failureDomain()))
+                        .min(Comparator.comparing(candidate -> usedSites.contains(candidate.getSite())))
+                        .orElseThrow();
+                usedSites.add(shard.getSite());
+                usedDomains.add(shard.failureDomain());
+                getSlices.apply(shard).add(slice);
             }
         }
         return slicesByShardId;

@@ -86,9 +86,13 @@ public record HealthAssessment(
         return statuses.containsKey(id)
                 && isCurrent(getStatus(id))
                 && !getTopology().refusesConnections(id)
-                && isMajority(listVoters(HealthAssessment::storesEntries).stream()
+                && isMajority(listStoringVoters().stream()
                         .filter(peerId -> getTopology().isPrompt(id, peerId))
                         .toList());
+    }
+
+    List<Integer> listStoringVoters() {
+        return listVoters(HealthAssessment::storesEntries);
     }
 
     /** Returns why commands that add data must be refused, or null. */

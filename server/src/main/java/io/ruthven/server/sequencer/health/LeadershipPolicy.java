@@ -12,11 +12,16 @@ public final class LeadershipPolicy {
      */
     static final long SLOW_LEADER_BACKOFF_NS = TimeUnit.MINUTES.toNanos(10);
 
-    /** For how long a voter of the preferred site must have been healthy. */
+    /** For how long a voter must have been healthy to get the leadership for its site. */
     static final long MIN_HEALTHY_NS = TimeUnit.MINUTES.toNanos(1);
 
     /** A predecessor that has handed over in order to stop, or to be removed, is gone by then. */
     static final long MIN_LEADING_NS = TimeUnit.SECONDS.toNanos(5);
+
+    /** Distances are whole milliseconds, and the load adds to those of a leader. */
+    private static final double MIN_GAIN_MS = 4;
+
+    private static final double MIN_GAIN_FRACTION = 0.15;
 
     /** How the leader gives up its role. */
     public enum Action {
@@ -48,27 +53,49 @@ public final class LeadershipPolicy {
         }
         Condition condition = assessment.getCondition(assessment.leaderId());
         if (condition == Condition.HEALTHY) {
-            return transferTo(listPreferredSuccessors(view), "the preferred site is " + view.preferredSite());
+            return decideBySite(view);
         }
         return condition == Condition.SLOW_LINK && view.sinceSlowLinkNs() < SLOW_LEADER_BACKOFF_NS
                 ? Decision.STAY
                 : transferTo(assessment.listSuccessors(), "this replica's condition is " + condition.getLabel());
     }
 
-    /** One fit voter suffices, however many others of its site are missing. */
-    private static List<Integer> listPreferredSuccessors(ClusterView view) {
+    /** One fit voter of the preferred site suffices, however many others are missing. Without one, distances decide. */
+    private static Decision decideBySite(ClusterView view) {
         HealthAssessment assessment = view.assessment();
-        if (view.preferredSite().isEmpty()
-                || view.preferredSite().equals(view.sites().get(assessment.leaderId()))
+        String ownSite = view.sites().get(assessment.leaderId());
+        if (ownSite == null
+                || ownSite.equals(view.preferredSite())
                 || view.leadingNs() < MIN_LEADING_NS
                 || view.sinceSlowLeaderNs() < SLOW_LEADER_BACKOFF_NS) {
-            return List.of();
+            return Decision.STAY;
         }
-        return assessment.voterIds().stream()
-                .filter(id -> view.preferredSite().equals(view.sites().get(id))
+        List<Integer> fitIds = assessment.voterIds().stream()
+                .filter(id -> !ownSite.equals(view.sites().getOrDefault(id, ownSite))
                         && view.healthyNs().getOrDefault(id, 0L) >= MIN_HEALTHY_NS
                         && assessment.canLeadAtOnce(id))
                 .toList();
+        List<Integer> preferredIds = fitIds.stream()
+                .filter(id -> view.preferredSite().equals(view.sites().get(id)))
+                .toList();
+        return preferredIds.isEmpty()
+                ? transferTo(listNearerSuccessors(assessment, fitIds), "another site is nearer to a majority")
+                : transferTo(preferredIds, "the preferred site is " + view.preferredSite());
+    }
+
+    /** Returns those that are clearly nearer than the leader, and of which none is clearly nearer than another. */
+    private static List<Integer> listNearerSuccessors(HealthAssessment assessment, List<Integer> fitIds) {
+        LatencyEstimate estimate = new LatencyEstimate(assessment);
+        return fitIds.stream()
+                .filter(id -> isClearlyNearer(estimate, id, assessment.leaderId()))
+                .filter(id -> fitIds.stream().noneMatch(otherId -> isClearlyNearer(estimate, otherId, id)))
+                .toList();
+    }
+
+    private static boolean isClearlyNearer(LatencyEstimate estimate, int id, int otherId) {
+        double otherMs = estimate.findLatencyMs(otherId).orElse(0);
+        double gainMs = otherMs - estimate.findLatencyMs(id).orElse(otherMs);
+        return gainMs >= Math.max(MIN_GAIN_MS, MIN_GAIN_FRACTION * otherMs);
     }
 
     private static Decision transferTo(List<Integer> successorIds, String reason) {

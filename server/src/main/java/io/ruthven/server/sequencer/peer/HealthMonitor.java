@@ -11,6 +11,7 @@ import io.ruthven.server.sequencer.health.HealthHistory;
 import io.ruthven.server.sequencer.health.LeadershipPolicy;
 import io.ruthven.server.sequencer.health.ResourcePressure;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -90,8 +91,8 @@ public final class HealthMonitor {
         VoterChanges changes = raft.findVoterChanges();
         return history.createView(
                 assessment,
-                peers.findSites(assessment.voterIds()),
-                changes != null && changes.isCommitted() ? raft.getMembership().preferredSite() : "",
+                changes != null && changes.isCommitted() ? peers.findSites(assessment.voterIds()) : Map.of(),
+                raft.getMembership().preferredSite(),
                 nowNs - nextTransferNs < 0,
                 nowNs);
     }

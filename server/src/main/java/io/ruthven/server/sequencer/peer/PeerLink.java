@@ -21,6 +21,7 @@ import io.ruthven.server.sequencer.health.ClusterClock;
 import io.ruthven.server.sequencer.health.LinkStatus;
 import io.ruthven.server.sequencer.health.PeerStatus;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +74,7 @@ public final class PeerLink implements DialHandler {
     private final ClusterConfig config;
     private final Supplier<PeerStatus> ownStatus;
     private final ClusterClock clusterClock;
+    private final DistanceEstimator distance = new DistanceEstimator();
     private final ByteWriter frame = new ByteWriter();
     private final ByteReader reader = new ByteReader(new byte[0]);
     private Dialer.@Nullable Attempt dialAttempt;
@@ -141,6 +143,10 @@ public final class PeerLink implements DialHandler {
                 Math.max(0, computeRoundTripMs(nowNs) - getDistanceCorrectionMs()),
                 probe.isFailing(),
                 peerStatus.monotonicNs() + computeWaitNs(nowNs));
+    }
+
+    OptionalLong findDistanceMs() {
+        return distance.findDistanceMs();
     }
 
     long getDistanceCorrectionMs() {
@@ -331,6 +337,7 @@ public final class PeerLink implements DialHandler {
                 : status.findLink(ownId).map(LinkStatus::echoNs).orElse(echoNs);
         if (status.findLink(ownId).isPresent()) {
             minRoundTripMs = Math.min(minRoundTripMs, computeRoundTripMs(statusArrivalNs));
+            distance.addSample(computeRoundTripMs(statusArrivalNs));
         }
         if (isFirst) {
             probe.setPeerConnected(true);

@@ -75,7 +75,8 @@ public final class Peers {
                 raft.getSilenceLimitNs(),
                 stallDetector.getStall(),
                 clock.getMonotonicNs(),
-                measureLinks());
+                measureLinks(),
+                listDistancesMs());
         probeLoop = environment.platform().startBulkEventLoop("probe");
         followVoterList();
     }
@@ -274,6 +275,14 @@ public final class Peers {
                 .map(PeerLink::measureLink)
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    private Map<Integer, Long> listDistancesMs() {
+        Map<Integer, Long> distancesMs = new TreeMap<>();
+        for (PeerLink link : voterLinks) {
+            link.findDistanceMs().ifPresent(distanceMs -> distancesMs.put(link.getPeerId(), distanceMs));
+        }
+        return distancesMs;
     }
 
     /** Returns the part of a heartbeat round that is due to the distance of the nearest majority. */

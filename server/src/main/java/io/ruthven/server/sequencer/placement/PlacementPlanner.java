@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Plans one step toward three copies of each slice, in as many failure domains as possible, and equally many on each
+ * Plans one step toward three copies of each slice, in as many sites and failure domains as possible, and equally many on each
  * server. A copy moves in two steps: a fourth is assigned, and once it serves, one is removed.
  */
 final class PlacementPlanner {
@@ -81,7 +81,7 @@ final class PlacementPlanner {
             Optional<ServerView> target = streamTargets(slice)
                     .filter(view -> !copies.contains(view))
                     .min(Comparator.<ServerView>comparingInt(
-                                    view -> -countDomains(Stream.concat(copies.stream(), Stream.of(view))))
+                                    view -> -scoreSpread(Stream.concat(copies.stream(), Stream.of(view))))
                             .thenComparing(orderByLoad(slice)));
             if (target.isEmpty()) {
                 return;
@@ -91,7 +91,7 @@ final class PlacementPlanner {
         }
     }
 
-    /** Removes a leaving copy, else the one that costs no failure domain and is on the fullest server, if three others serve. */
+    /** Removes a leaving copy, else the one that costs no site or failure domain and is on the fullest server, if three others serve. */
     private void removeSurplusCopy(int slice) {
         List<ServerView> copies = listCopies(slice);
         if (copies.size() <= Slices.COPY_COUNT) {
@@ -100,7 +100,7 @@ final class PlacementPlanner {
         ServerView surplus = Collections.max(
                 copies,
                 Comparator.comparing(ServerView::isLeaving)
-                        .thenComparingInt(view -> countDomains(listOthers(copies, view).stream()))
+                        .thenComparingInt(view -> scoreSpread(listOthers(copies, view).stream()))
                         .thenComparing(orderByLoad(slice)));
         List<ServerView> remaining = listOthers(copies, surplus).stream()
                 .filter(view -> !view.isLeaving())
@@ -111,22 +111,22 @@ final class PlacementPlanner {
         }
     }
 
-    /** Starts the move that gains a failure domain, or else narrows the widest gap between two servers' copy counts. */
+    /** Starts the move that gains a site or failure domain, or else narrows the widest gap between two servers' copy counts. */
     private void improveSlice(int slice) {
-        record Move(ServerView source, ServerView target, int domainGain, int countGap) {}
+        record Move(ServerView source, ServerView target, int spreadGain, int countGap) {}
         List<ServerView> copies = listCopies(slice);
-        int domainCount = countDomains(copies.stream());
+        int spread = scoreSpread(copies.stream());
         streamTargets(slice)
                 .sorted(orderByLoad(slice))
                 .flatMap(target -> copies.stream()
                         .map(source -> new Move(
                                 source,
                                 target,
-                                countDomains(Stream.concat(listOthers(copies, source).stream(), Stream.of(target)))
-                                        - domainCount,
+                                scoreSpread(Stream.concat(listOthers(copies, source).stream(), Stream.of(target)))
+                                        - spread,
                                 getCopyCount(source) - getCopyCount(target))))
-                .filter(move -> move.domainGain > 0 || (move.domainGain == 0 && move.countGap > 1))
-                .max(Comparator.comparingInt(Move::domainGain).thenComparingInt(Move::countGap))
+                .filter(move -> move.spreadGain > 0 || (move.spreadGain == 0 && move.countGap > 1))
+                .max(Comparator.comparingInt(Move::spreadGain).thenComparingInt(Move::countGap))
                 .ifPresent(move -> {
                     assignCopy(move.target, slice);
                     copyCounts.merge(move.source.id(), -1, Integer::sum);
@@ -173,7 +173,12 @@ final class PlacementPlanner {
                 .count();
     }
 
-    private static int countDomains(Stream<ServerView> views) {
-        return (int) views.map(ServerView::failureDomain).distinct().count();
+    /** One more site outweighs any number of failure domains. */
+    private static int scoreSpread(Stream<ServerView> views) {
+        List<ServerView> copies = views.toList();
+        long siteCount = copies.stream().map(ServerView::site).distinct().count();
+        long domainCount =
+                copies.stream().map(ServerView::failureDomain).distinct().count();
+        return (int) (siteCount * (Slices.COPY_COUNT + 1) + domainCount);
     }
 }

@@ -1,5 +1,6 @@
 package io.ruthven.server.sequencer.placement;
 
+import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Command;
@@ -93,6 +94,9 @@ public final class ShardMonitor {
         boolean hasPressure = durability.getPressures().stream().anyMatch(report -> report.shardId() == shardId);
         return new ServerView(
                 shardId,
+                environment.config().isShard(shardId)
+                        ? environment.config().getSite(shardId)
+                        : LearnerAddress.DEFAULT_SITE,
                 registration == null ? configuredDomain : registration.failureDomain(),
                 link.silentPollCount >= maxSilentPollCount
                         || durability.getDrainedIds().contains(shardId),

@@ -46,6 +46,32 @@ class InitialPlacementTest {
                 .allSatisfy(assignment -> assertThat(assignment.slices()).hasSizeLessThanOrEqualTo(maxCopyCount));
     }
 
+    @ParameterizedTest
+    @CsvSource({"6, 2", "6, 3", "7, 3", "12, 4"})
+    void copiesLieInAsManySitesAsPossible(int shardCount, int siteCount) {
+        List<ShardAddress> shards = IntStream.rangeClosed(1, shardCount)
+                .mapToObj(id -> new ShardAddress(
+                        new ReplicaAddress(
+                                id,
+                                new InetSocketAddress(InetAddress.getLoopbackAddress(), id),
+                                null,
+                                "site-" + id % siteCount),
+                        "rack-" + id))
+                .toList();
+
+        List<Command> commands =
+                InitialPlacement.createCommands(new ShardTopology(shards, 64), StartSharding.MAX_ALLOWANCE);
+
+        IntStream.range(0, 64)
+                .forEach(slice -> assertThat(commands.stream()
+                                .skip(1)
+                                .map(AssignCopy.class::cast)
+                                .filter(assignment -> assignment.slices().contains(slice))
+                                .map(assignment -> assignment.shardId() % siteCount)
+                                .distinct())
+                        .hasSize(Math.min(siteCount, Slices.COPY_COUNT)));
+    }
+
     @Test
     void unshardedClusterGetsNoCommands() {
         assertThat(InitialPlacement.createCommands(ShardTopology.UNSHARDED, StartSharding.MAX_ALLOWANCE))

@@ -68,6 +68,10 @@ class HealthAssessmentTest {
     }
 
     static PeerStatus createStatus(String kind) {
+        return createStatus(kind, Map.of());
+    }
+
+    static PeerStatus createStatus(String kind, Map<Integer, Long> distancesMs) {
         VoterState state = Map.of("recovering", VoterState.RECOVERING, "damaged", VoterState.DAMAGED)
                 .getOrDefault(kind, VoterState.ACTIVE);
         Condition slowness = Map.of("slow", Condition.SLOW_DISK, "lagging", Condition.LAGGING)
@@ -84,6 +88,7 @@ class HealthAssessmentTest {
                 0,
                 StallDetector.Stall.NONE,
                 0,
-                null);
+                null,
+                distancesMs);
     }
 }

@@ -25,6 +25,7 @@ class PlacementPlannerTest {
     private static final long SLICE_BYTES = 100;
 
     private final Map<Integer, String> domains = new TreeMap<>();
+    private final Map<Integer, String> sites = new TreeMap<>();
     private final Set<Integer> leavingIds = new HashSet<>();
     private final List<NavigableSet<Integer>> copies = Stream.<NavigableSet<Integer>>generate(TreeSet::new)
             .limit(SLICE_COUNT)
@@ -58,6 +59,23 @@ class PlacementPlannerTest {
 
         assertCopiesSpan(3);
         assertThat(domains.keySet()).allMatch(id -> countCopies(id) == SLICE_COUNT / 2);
+    }
+
+    @Test
+    void copiesSpreadOverSitesOnceTheyAreConfiguredAndAfterOneReturns() {
+        IntStream.rangeClosed(1, 9).forEach(id -> domains.put(id, "domain-" + id));
+        runToFixedPoint();
+        IntStream.rangeClosed(1, 9).forEach(id -> sites.put(id, "site-" + id % 3));
+        runToFixedPoint();
+        assertCopiesSpanSites(3);
+
+        leavingIds.addAll(List.of(3, 6, 9));
+        runToFixedPoint();
+        assertCopiesSpanSites(2);
+
+        leavingIds.clear();
+        runToFixedPoint();
+        assertCopiesSpanSites(3);
     }
 
     @Test
@@ -129,6 +147,7 @@ class PlacementPlannerTest {
         Set<Integer> slices = id == loadingId ? Set.of() : Set.copyOf(map.listSlices(id));
         return new ServerView(
                 id,
+                sites.getOrDefault(id, "main"),
                 domains.get(id),
                 leavingIds.contains(id),
                 true,
@@ -154,6 +173,13 @@ class PlacementPlannerTest {
             assertThat(shardIds).hasSize(3).noneMatch(leavingIds::contains);
             assertThat(shardIds.stream().map(domains::get).distinct()).hasSize(domainCount);
         });
+    }
+
+    private void assertCopiesSpanSites(int siteCount) {
+        assertCopiesSpan(3);
+        assertThat(copies)
+                .allSatisfy(shardIds ->
+                        assertThat(shardIds.stream().map(sites::get).distinct()).hasSize(siteCount));
     }
 
     private int countCopies(int id) {
