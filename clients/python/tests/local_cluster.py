@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
@@ -32,6 +33,13 @@ class LocalCluster:
         """Each line is ``fill_id,account_id,instrument_id,quantity,price``."""
         header = "trade_date,source,fill_id,account_id,instrument_id,quantity,price"
         self.load_csv("fills", header, (f"2027-01-08,1,{line}" for line in lines))
+
+    def write_config_of(self, replica_id: int) -> Path:
+        """Returns a configuration that lists no other voter."""
+        lines = self.config_file.read_text().splitlines(keepends=True)
+        file = self.directory / f"only-{replica_id}.properties"
+        file.write_text("".join(line for line in lines if not re.match(rf"replica\.(?!{replica_id}\.)", line)))
+        return file
 
     def send_signal(self, replica_id: int, signal_number: int) -> None:
         os.kill(int((self.directory / f"replica-{replica_id}.pid").read_text()), signal_number)

@@ -65,7 +65,7 @@ def test_tries_every_address_and_caches_none(cluster: LocalCluster, monkeypatch:
 
     monkeypatch.setattr(socket, "getaddrinfo", resolve_name)
     with Client(cluster.config_file) as client, socket.socket() as refusing:
-        refusing.bind(("127.0.0.2", int(client._session.config.addresses[0].rpartition(":")[2])))
+        refusing.bind(("127.0.0.2", int(client._session.address.rpartition(":")[2])))
         assert client.read_positions(1).rows == []
     assert next(answers, None) is None
 

@@ -21,7 +21,6 @@ _LOOPBACK_HOST = re.compile(r"localhost|127(\.\d{1,3}){3}|::1|(0:){7}1")
 
 @dataclass(frozen=True)
 class Config:
-    addresses: list[str]
     replica_names: dict[str, str]
     """The common name that the certificate at each address must have."""
     cluster_id: str | None
@@ -50,6 +49,10 @@ class ReplicaSelection:
             condition = f"with ID {self.replica_id} " if self.replica_id else self.site and f"in site {self.site} "
             raise ValueError(f"no replica {condition or ''}has an http_address")
         return names
+
+
+def is_loopback_host(host: str) -> bool:
+    return _LOOPBACK_HOST.fullmatch(host) is not None
 
 
 def find_config_file(config_file: str | os.PathLike[str] | None) -> Path:
@@ -82,24 +85,23 @@ def _parse_settings(text: str) -> dict[str, str]:
 
 def _create_config(settings: dict[str, str], directory: Path, selection: ReplicaSelection) -> Config:
     replica_names = selection.find_replica_names(settings)
-    addresses = list(replica_names)
     credentials = directory / settings.get("credentials_directory", "credentials")
     principal = settings.get("principal", "admin")
     if not _requires_tls(settings):
         token = (credentials / f"{principal}.token").read_text("utf-8").strip()
-        return Config(addresses, replica_names, settings.get("cluster_id"), None, {"Authorization": f"Bearer {token}"})
+        return Config(replica_names, settings.get("cluster_id"), None, {"Authorization": f"Bearer {token}"})
     # The errors of the ssl module omit the name of a missing file; those of resolve include it.
     context = ssl.create_default_context(cafile=(credentials / "ca.crt").resolve(strict=True))
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.load_cert_chain((credentials / f"{principal}.pem").resolve(strict=True))
     revocation_file = credentials / "revoked.conf"
     revoked = revocation_file.read_text("utf-8").split() if revocation_file.exists() else []
-    return Config(addresses, replica_names, settings.get("cluster_id"), context, {}, frozenset(revoked))
+    return Config(replica_names, settings.get("cluster_id"), context, {}, frozenset(revoked))
 
 
 def _requires_tls(settings: dict[str, str]) -> bool:
     hosts = [urlsplit(f"//{value}").hostname or "" for name, value in settings.items() if _ADDRESS.fullmatch(name)]
-    is_loopback = all(map(_LOOPBACK_HOST.fullmatch, hosts))
+    is_loopback = all(map(is_loopback_host, hosts))
     value = settings.get("tls", str(not is_loopback)).lower()
     if value != "true" and not (value == "false" and is_loopback):
         raise ValueError(f"setting tls is {value!r}; expected true, or false if every address is a loopback address")

@@ -14,10 +14,12 @@ from typing import Any, NamedTuple, TypeVar
 
 from ruthven._config import ReplicaSelection, load_config
 from ruthven._sockets import connect_socket
+from ruthven._voters import VoterDirectory
 from ruthven.errors import ConfigError, CorruptCutError, RequestError, UnavailableError
 
 _FIRST_ATTEMPT_TIMEOUT_S = 1.0
 _ROUND_DELAY_S = 0.05
+_LEADER_RETRY_INTERVAL_S = 60.0
 # A replica with a foreign disk or an outdated registry gives these alone, so they count only from a majority.
 _REPLICA_REFUSAL_CODES = frozenset({"wrong_cluster", "unauthenticated"})
 _Result = TypeVar("_Result")
@@ -28,34 +30,46 @@ class Response(NamedTuple):
     body: bytes
 
 
+class Body(NamedTuple):
+    media_type: str
+    contents: bytes
+
+
 class Transport:
     """Sends idempotent requests to one replica and moves to the next when that fails or redirects.
 
-    It ignores the target of a redirect, so the credential reaches only the configured addresses.
+    It ignores the target of a redirect, so the credential reaches only the configured addresses and, if it
+    selects the voters, those that an authenticated replica has announced.
     """
 
-    def __init__(self, config_file: Path, selection: ReplicaSelection, timeout_s: float) -> None:
+    def __init__(
+        self, config_file: Path, selection: ReplicaSelection, timeout_s: float, voters: VoterDirectory | None = None
+    ) -> None:
+        self._voters = voters or VoterDirectory()
         self._config_file = config_file
         self._selection = selection
         self._timeout_s = timeout_s
         self._connection: HTTPConnection | None = None
         self._config_warning = ""
-        self.replica_index = 0
+        self._retry_times_by_address: dict[str, float] = {}
         self.config = load_config(config_file, selection)
+        self._names_by_address = self.config.replica_names
+        self.address = next(iter(self._names_by_address))
+        self.sent_attempt_count = 0
+        """How many attempts of the last request may have reached a replica."""
 
-    def send_request(
-        self, url: str, body: dict[str, str] | None, parse_response: Callable[[Response], _Result]
-    ) -> _Result:
+    def send_request(self, url: str, body: Body | None, parse_response: Callable[[Response], _Result]) -> _Result:
         """Sends a POST if there is a ``body``, else a GET. A response that does not parse counts as a failure."""
         deadline = time.monotonic() + self._timeout_s
         attempt_timeout_s = _FIRST_ATTEMPT_TIMEOUT_S
         failures: dict[str, Exception] = {}
         refusing_addresses: set[str] = set()
+        self.sent_attempt_count = 0
         while (remaining_s := deadline - time.monotonic()) > 0:
             try:
                 return parse_response(self._send_attempt(url, body, min(attempt_timeout_s, remaining_s)))
             except (OSError, HTTPException, json.JSONDecodeError, UnavailableError, CorruptCutError) as error:
-                address = self.config.addresses[self.replica_index]
+                address = self.address
                 # An attempt that the deadline has shortened says nothing about the replica.
                 if not (isinstance(error, TimeoutError) and remaining_s < attempt_timeout_s and address in failures):
                     failures[address] = error
@@ -64,27 +78,40 @@ class Transport:
                     attempt_timeout_s *= 2
             except RequestError as error:
                 self.close()
-                address = self.config.addresses[self.replica_index]
+                address = self.address
                 failures[address] = error
                 refusing_addresses.add(address)
-                if error.code not in _REPLICA_REFUSAL_CODES or 2 * len(refusing_addresses) > len(self.config.addresses):
+                if error.code not in _REPLICA_REFUSAL_CODES or 2 * len(refusing_addresses) > len(
+                    self._names_by_address
+                ):
                     raise
             except BaseException:
                 self.close()
                 raise
             self.select_next_replica()
-            if len(failures) >= len(self.config.addresses):
+            if len(failures) >= len(self._names_by_address):
                 time.sleep(_ROUND_DELAY_S)
         causes = "; ".join(f"{address}: {error}" for address, error in failures.items())
         raise UnavailableError(f"no replica answered within {self._timeout_s} s ({causes})")
 
     def select_next_replica(self) -> None:
         self.close()
-        self.replica_index = (self.replica_index + 1) % len(self.config.addresses)
+        addresses = list(self._refresh_names())
+        index = addresses.index(self.address) if self.address in addresses else -1
+        self.address = addresses[(index + 1) % len(addresses)]
+
+    def select_leader(self) -> None:
+        """Saves the follower's work of forwarding. The interval limits the cost of a leader that is unreachable."""
+        for address, name in self._refresh_names().items():
+            is_other_leader = name == self._voters.leader_name and address != self.address
+            if is_other_leader and time.monotonic() >= self._retry_times_by_address.get(address, 0):
+                self.close()
+                self.address = address
+                self._retry_times_by_address[address] = time.monotonic() + _LEADER_RETRY_INTERVAL_S
 
     def avoid_replica(self, replica_id: int) -> None:
-        addresses = self.config.addresses
-        if len(addresses) > 1 and self.config.replica_names[addresses[self.replica_index]] == f"replica-{replica_id}":
+        names = self._refresh_names()
+        if len(names) > 1 and names.get(self.address) == f"replica-{replica_id}":
             self.select_next_replica()
 
     def abandon_connection(self) -> None:
@@ -98,18 +125,19 @@ class Transport:
             self._connection.close()
             self._connection = None
 
-    def _send_attempt(self, url: str, body: dict[str, str] | None, timeout_s: float) -> Response:
+    def _send_attempt(self, url: str, body: Body | None, timeout_s: float) -> Response:
         is_reused = self._connection is not None
         connection = self._open_connection(timeout_s)
+        self.sent_attempt_count += 1
         if body is None:
             connection.request("GET", url, headers=self.config.headers)
         else:
-            connection.request(
-                "POST", url, json.dumps(body), {**self.config.headers, "Content-Type": "application/json"}
-            )
+            connection.request("POST", url, body.contents, {**self.config.headers, "Content-Type": body.media_type})
         response = connection.getresponse()
         contents = response.read()
         if response.status == HTTPStatus.OK:
+            if header := response.headers.get("Ruthven-Voters"):
+                self._voters.update_voters(header, self._names_by_address.get(self.address, ""))
             return Response(response.headers, contents)
         error = json.loads(contents)
         # The credential of an open connection may have been rotated since.
@@ -117,6 +145,13 @@ class Transport:
         if HTTPStatus.BAD_REQUEST <= response.status < HTTPStatus.INTERNAL_SERVER_ERROR and not may_be_rotated:
             raise RequestError(error["error"], error["message"])
         raise UnavailableError(error["message"])
+
+    def _refresh_names(self) -> dict[str, str]:
+        selects_voters = self._selection == ReplicaSelection()
+        self._names_by_address = (
+            self._voters.merge_replica_names(self.config) if selects_voters else self.config.replica_names
+        )
+        return self._names_by_address
 
     def _reload_config(self) -> None:
         try:
@@ -133,14 +168,14 @@ class Transport:
             self._connection.sock.settimeout(timeout_s)
             return self._connection
         self._reload_config()
-        self.replica_index %= len(self.config.addresses)
-        address = self.config.addresses[self.replica_index]
-        self._connection = connection = HTTPConnection(address)
+        if self.address not in self._refresh_names():
+            self.select_next_replica()
+        self._connection = connection = HTTPConnection(self.address)
         connection.sock = connect_socket((connection.host, connection.port), timeout_s)
         connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if self.config.tls_context is not None:
             connection.sock = self.config.tls_context.wrap_socket(connection.sock, server_hostname=connection.host)
-            _verify_common_name(connection.sock.getpeercert(), self.config.replica_names[address])
+            _verify_common_name(connection.sock.getpeercert(), self._names_by_address[self.address])
             if (
                 sha256(connection.sock.getpeercert(binary_form=True) or b"").hexdigest()
                 in self.config.revoked_fingerprints

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from concurrent.futures import Future
 from datetime import datetime
 from decimal import Decimal
+from functools import partial
 from threading import RLock
 from typing import Any, NamedTuple, Self
 from urllib.parse import urlencode
@@ -15,11 +16,14 @@ from weakref import WeakSet
 
 from ruthven._config import ReplicaSelection, find_config_file
 from ruthven._tasks import start_task
-from ruthven._transport import Response, Transport
+from ruthven._transport import Body, Response, Transport
+from ruthven._voters import VoterDirectory
+from ruthven._writer import TableWriter
 from ruthven.changes import ChangeBatch, parse_changes
 from ruthven.cut import Cut
 from ruthven.errors import CorruptCutError, RequestError
 from ruthven.receipts import SnapshotReceipt
+from ruthven.results import Results
 
 
 class PositionRow(NamedTuple):
@@ -56,11 +60,15 @@ class Client:
 
         With the ``history_token`` of an earlier client, it accepts only a cluster that contains that history.
         It contacts only ``replica_id`` if that is given, or else the learners of ``site``, or else the voters.
+        Writes never go to the learners of ``site``.
         """
         path = find_config_file(config_file)
         selection = ReplicaSelection(replica_id, site)
-        self._session = Transport(path, selection, timeout)
-        self._bulk = Transport(path, selection, timeout)
+        voters = VoterDirectory()
+        self._session = Transport(path, selection, timeout, voters)
+        self._bulk = Transport(path, selection, timeout, voters)
+        self._open_write_transport = partial(Transport, path, ReplicaSelection(replica_id), timeout, voters)
+        self._writer: TableWriter | None = None
         self._lock = RLock()
         self._cluster_id = self._configured_cluster_id = self._session.config.cluster_id
         self._watermark = {"min_position": 0, "min_term": 0}
@@ -70,11 +78,34 @@ class Client:
 
     @property
     def history_token(self) -> str | None:
-        """Identifies the history of every read and cut so far. It is ``None`` until the cluster is known."""
+        """Identifies the history of every call so far. It is ``None`` until the cluster is known."""
         with self._lock:
             if self._cluster_id is None:
                 return None
             return f"{self._cluster_id}:{self._watermark['min_position']}:{self._watermark['min_term']}"
+
+    def submit_fills(self, fills: object) -> Results:
+        """Submits the rows of an Arrow table, a data frame or a mapping of columns, in order and each once.
+
+        The columns are those of ``load fills``. An invalid value raises ``InputError`` before any row is applied.
+        The cluster may still reject single rows, so check the results. Submitting the same rows again is safe.
+        """
+        return self._submit_table("fills", fills)
+
+    def load_accounts(self, accounts: object) -> Results:
+        """Defines or updates accounts: ``account_id``, ``name`` and optionally ``desk``. A null keeps its value."""
+        return self._submit_table("accounts", accounts)
+
+    def load_instruments(self, instruments: object) -> Results:
+        """Defines or updates instruments: ``instrument_id``, ``symbol`` and ``multiplier``.
+
+        ``currency``, ``price_scale`` and ``quantity_scale`` are optional, and a null keeps its value.
+        """
+        return self._submit_table("instruments", instruments)
+
+    def load_attributes(self, attributes: object) -> Results:
+        """Sets each column beside ``account_id`` or ``instrument_id`` as an attribute. A null keeps its value."""
+        return self._submit_table("attributes", attributes)
 
     def read_positions(
         self, account_id: int | str | None = None, instrument_id: int | str | None = None, *, desk: str | None = None
@@ -179,8 +210,8 @@ class Client:
 
     def close(self) -> None:
         with self._lock:
-            self._session.close()
-            self._bulk.close()
+            for transport in self._list_transports():
+                transport.close()
 
     def __enter__(self) -> Self:
         return self
@@ -188,9 +219,23 @@ class Client:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def _request_json(self, path: str, parameters: dict[str, object], body: dict[str, str] | None = None) -> Any:
+    def _list_transports(self) -> list[Transport]:
+        return [self._session, self._bulk, *([self._writer.transport] if self._writer else [])]
+
+    def _open_writer(self) -> TableWriter:
+        """A client that only reads from learners needs no voter in its configuration."""
+        if self._writer is None:
+            self._writer = TableWriter(self._open_write_transport(), self._format_url, self._parse_answer)
+        return self._writer
+
+    def _submit_table(self, kind: str, frame: object) -> Results:
         with self._lock:
-            return self._session.send_request(self._format_url(path, parameters), body, self._parse_answer)
+            return self._open_writer().submit_table(kind, frame)
+
+    def _request_json(self, path: str, parameters: dict[str, object], body: dict[str, str] | None = None) -> Any:
+        encoded = None if body is None else Body("application/json", json.dumps(body).encode())
+        with self._lock:
+            return self._session.send_request(self._format_url(path, parameters), encoded, self._parse_answer)
 
     def _parse_answer(self, response: Response) -> Any:
         answer = json.loads(response.body)
@@ -222,8 +267,8 @@ class Client:
     def _reset_after_fork(self) -> None:
         """The parent keeps using the sockets, and one of its threads may have held the lock."""
         self._lock = RLock()
-        self._session.abandon_connection()
-        self._bulk.abandon_connection()
+        for transport in self._list_transports():
+            transport.abandon_connection()
 
     def _format_url(self, path: str, parameters: dict[str, object]) -> str:
         configured_id = self._configured_cluster_id

@@ -27,3 +27,12 @@ class RequestError(RuthvenError):
     def __init__(self, code: str, message: str) -> None:
         super().__init__(f"{code}: {message}")
         self.code = code
+        self.message = message
+
+
+class InputError(RuthvenError, ValueError):
+    """A table is invalid, and nothing was applied. The message names the row, from 0, the column and the value."""
+
+
+class RejectedError(RuthvenError):
+    """The cluster decided a write, and the result is neither ``applied`` nor ``duplicate``."""

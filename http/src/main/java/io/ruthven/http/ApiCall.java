@@ -9,6 +9,7 @@ import io.ruthven.http.transport.Exchange;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.handshake.Purpose;
 import io.ruthven.protocol.wire.ClientSequence;
+import io.ruthven.protocol.wire.ClusterDirectory;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.ReadBarrier;
@@ -35,6 +36,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One authenticated request: its parameters and body, its access to the replica, and its response. */
@@ -114,12 +116,21 @@ final class ApiCall implements AutoCloseable {
         return Long.parseLong(path.substring(path.lastIndexOf('/') + 1));
     }
 
-    /** The media type is mandatory because a cross-site form, which may carry a browser's credentials, cannot set it. */
     JsonFields readBody(Set<String> fieldNames, int maxBytes) throws IOException {
-        String mediaType = exchange.getRequestHeader("Content-Type");
-        if (!mediaType.toLowerCase(Locale.ROOT).startsWith(JSON)) {
+        byte[] body = readBytes(JSON, maxBytes);
+        return runParser(() -> JsonFields.parseObject(body, "body").checkNames(fieldNames));
+    }
+
+    /** Limits how many requests compute at once. */
+    <T> T runParser(Supplier<T> parser) {
+        return reservation.runParser(parser);
+    }
+
+    /** The media type is mandatory because a cross-site form, which may carry a browser's credentials, cannot set it. */
+    byte[] readBytes(String mediaType, int maxBytes) throws IOException {
+        if (!exchange.getRequestHeader("Content-Type").toLowerCase(Locale.ROOT).startsWith(mediaType)) {
             throw new ApiException(
-                    HttpURLConnection.HTTP_UNSUPPORTED_TYPE, "unsupported_media_type", "Content-Type must be " + JSON);
+                    HttpURLConnection.HTTP_UNSUPPORTED_TYPE, "unsupported_media_type", "Content-Type must be " + mediaType);
         }
         long declaredLength = exchange.getBodyLength();
         checkBodyLength(declaredLength, maxBytes);
@@ -127,7 +138,7 @@ final class ApiCall implements AutoCloseable {
                 MEMORY_PER_BODY_BYTE * (declaredLength == Exchange.UNKNOWN_LENGTH ? maxBytes : declaredLength));
         byte[] body = exchange.readBody(maxBytes + 1);
         checkBodyLength(body.length, maxBytes);
-        return reservation.runParser(() -> JsonFields.parseObject(body, "body").checkNames(fieldNames));
+        return body;
     }
 
     LocalSession openSession(Purpose purpose) {
@@ -147,6 +158,12 @@ final class ApiCall implements AutoCloseable {
                 : openSession(Purpose.SESSION).call(read, Response.Answer.class);
         reservation.reserveMemory(MEMORY_PER_ANSWER_BYTE * answer.fragment().length);
         return answer;
+    }
+
+    /** Answers at or after {@code watermark}, which this request has seen, so it needs no read index. */
+    Response.Answer runQueryAfter(Watermark watermark, Query query) {
+        return openSession(Purpose.SESSION)
+                .call(new Request.Read(new ReadBarrier(watermark, false), query), Response.Answer.class);
     }
 
     /** Has the guarantees of {@link #runQuery}. */
@@ -249,6 +266,11 @@ final class ApiCall implements AutoCloseable {
 
     /** Close the stream only after the last byte. A response that is left open is aborted, which every HTTP client detects. */
     OutputStream startResponse(String mediaType, long byteCount) {
+        LocalSession session = sessions.get(Purpose.SESSION);
+        ClusterDirectory directory = session == null ? null : session.getDirectory();
+        if (directory != null) {
+            setHeader(VoterHeader.NAME, VoterHeader.formatValue(directory, status.leaderId()));
+        }
         return exchange.startResponse(mediaType, byteCount);
     }
 

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Fill submission. The fields are the columns of {@code load fills}. An invalid field refuses the whole request. */
 final class FillEndpoint {
     private static final int MAX_BODY_BYTES = 1 << 20;
-    private static final long MAX_REQUEST_NUMBER = (1L << 52) - 1;
+    private static final long NUMBER_LIMIT = 1L << 62;
 
     record ResultsBody(UUID clusterId, long position, long term, List<ResultBody> results) {}
 
@@ -47,7 +47,7 @@ final class FillEndpoint {
 
     static void submitFills(ApiCall call) throws IOException {
         call.requireCategory(CommandType.Category.TRADE);
-        ClientSequence sequence = parseSequence(call);
+        ClientSequence sequence = parseSequence(call, "/", FillUnit.MAX_FILL_COUNT);
         List<FillUnit> units = parseUnits(call, FillUnit.listFills(call.readBody(Set.of("fills"), MAX_BODY_BYTES)));
         ByteWriter commands = new ByteWriter();
         units.forEach(unit -> unit.toCommand().encode(commands));
@@ -55,17 +55,20 @@ final class FillEndpoint {
         ByteReader decided = new ByteReader(response.results());
         List<ResultBody> results = new ArrayList<>();
         for (FillUnit unit : units) {
-            Result result = convertResult(call, unit, Result.decode(decided));
+            Result result = convertResult(call, unit, Result.decode(decided), response.watermark());
             results.addAll(Collections.nCopies(unit.getTrades().size(), new ResultBody(result)));
         }
         Watermark watermark = response.watermark();
         call.sendJson(new ResultsBody(call.getClusterId(), watermark.position(), watermark.term(), results));
     }
 
-    /** Each request has {@link FillUnit#MAX_FILL_COUNT} command numbers, and acknowledges the results of the earlier ones. */
-    private static ClientSequence parseSequence(ApiCall call) {
+    /**
+     * Each request has {@code numberCount} command numbers, and acknowledges the results of the earlier ones. Endpoints that
+     * differ in that count have their own clients, which {@code separator} distinguishes.
+     */
+    static ClientSequence parseSequence(ApiCall call, String separator, int numberCount) {
         Optional<String> clientName = call.findParameter("client_id").filter(name -> !name.isEmpty());
-        Optional<Long> requestNumber = call.findParameter("sequence", 0, MAX_REQUEST_NUMBER);
+        Optional<Long> requestNumber = call.findParameter("sequence", 0, NUMBER_LIMIT / numberCount - 1);
         if (clientName.isPresent() != requestNumber.isPresent()) {
             throw ApiException.ofBadRequest("the parameters client_id and sequence are valid only together");
         }
@@ -73,13 +76,13 @@ final class FillEndpoint {
             return ClientSequence.NONE;
         }
         UUID hash = UUID.nameUUIDFromBytes(
-                (call.getPrincipalName() + "/" + clientName.get()).getBytes(StandardCharsets.UTF_8));
-        long firstNumber = requestNumber.orElseThrow() * FillUnit.MAX_FILL_COUNT;
+                (call.getPrincipalName() + separator + clientName.get()).getBytes(StandardCharsets.UTF_8));
+        long firstNumber = requestNumber.orElseThrow() * numberCount;
         return new ClientSequence(hash.getMostSignificantBits(), firstNumber, firstNumber);
     }
 
     /** A conflict that lies only in the IDs of names is unknown, because a name may have moved since the first attempt. */
-    private static Result convertResult(ApiCall call, FillUnit unit, Result decided) {
+    static Result convertResult(ApiCall call, FillUnit unit, Result decided, Watermark decidedAt) {
         Result result = UnknownNames.convertResult(decided, unit.getNameReason());
         if (result.status() != Status.CONFLICT) {
             return result;
@@ -89,7 +92,7 @@ final class FillEndpoint {
                         unit.getTrades().get(index), unit.getFills().get(index)))
                 .toList();
         return trades.stream().anyMatch(NamedTrade::hasName)
-                        && trades.stream().allMatch(trade -> trade.mayBeBooked(call))
+                        && trades.stream().allMatch(trade -> trade.mayBeBooked(call, decidedAt))
                 ? new Result(Status.UNKNOWN, decided.position(), decided.reason())
                 : result;
     }

@@ -81,6 +81,7 @@ public final class HttpService implements AutoCloseable {
                 .addRoute("POST", "/v1/cuts", CutEndpoints::createCut, "min_position", "min_term")
                 .addRoute("POST", "/v1/snapshots", SnapshotEndpoint::createSnapshot, "min_position", "min_term")
                 .addRoute("GET", "/v1/cuts/{position}", cuts::downloadCut, "slices", "min_position", "min_term");
+        TableEndpoints.addRoutes(router);
         server = bindServer(address, config.getTlsCredentials(), router);
         sampler.scheduleWithFixedDelay(
                 () -> metrics.recordSample(

@@ -3,6 +3,7 @@ package io.ruthven.http;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.handshake.HandshakeMessage;
+import io.ruthven.protocol.wire.ClusterDirectory;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Frame;
 import io.ruthven.protocol.wire.Request;
@@ -27,6 +28,7 @@ final class LocalSession implements AutoCloseable {
 
     private final EventLoop loop;
     private final ReplicaEnd replicaEnd = new ReplicaEnd();
+    private volatile @Nullable ClusterDirectory directory;
 
     LocalSession(Acceptor.Route route) {
         loop = route.loop();
@@ -45,6 +47,12 @@ final class LocalSession implements AutoCloseable {
             throw new ApiException(failure.code(), failure.message());
         }
         return responseType.cast(response);
+    }
+
+    /** Returns the last directory, which the replica sends before the response to the first call. */
+    @Nullable
+    ClusterDirectory getDirectory() {
+        return directory;
     }
 
     static <T> T awaitResult(CompletableFuture<T> future) {
@@ -112,6 +120,8 @@ final class LocalSession implements AutoCloseable {
                 } else {
                     loop.execute(this::reportDrained);
                 }
+            } else if (response instanceof ClusterDirectory received) {
+                directory = received;
             } else if (decoded.requestId() != Frame.NOTICE_ID || response instanceof Response.Failure) {
                 pendingCall.complete(RequestConnection.detachResponse(response));
             }

@@ -3,7 +3,7 @@ package io.ruthven.http;
 import io.ruthven.csv.InputField;
 import io.ruthven.csv.KeyKind;
 import io.ruthven.csv.booking.ReferenceIndex;
-import io.ruthven.csv.json.JsonFields;
+import io.ruthven.csv.InputRow;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.Execution;
@@ -11,10 +11,11 @@ import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.Trade;
 import io.ruthven.protocol.history.HistoryPage;
 import io.ruthven.protocol.wire.Query;
+import io.ruthven.protocol.wire.Watermark;
 
 /** A trade, and which of its IDs the request gave by name. A name may have had another ID when the trade was first sent. */
 record NamedTrade(Trade trade, boolean namesAccount, boolean namesInstrument) {
-    static NamedTrade of(Trade trade, JsonFields fields) {
+    static NamedTrade of(Trade trade, InputRow fields) {
         return new NamedTrade(
                 trade,
                 mayBeName(fields.getField(ReferenceIndex.ACCOUNT_COLUMN)),
@@ -26,9 +27,9 @@ record NamedTrade(Trade trade, boolean namesAccount, boolean namesInstrument) {
     }
 
     /** Returns whether the booking with this trade's identity differs from it at most in the IDs of its names. */
-    boolean mayBeBooked(ApiCall call) {
+    boolean mayBeBooked(ApiCall call, Watermark decidedAt) {
         return HistoryPage.decode(
-                        call.runQuery(new Query.Fill(trade.id().toBytes())).fragment())
+                        call.runQueryAfter(decidedAt, new Query.Fill(trade.id().toBytes())).fragment())
                 .entries()
                 .stream()
                 .anyMatch(entry -> entry.command() instanceof Trade booked

@@ -1,6 +1,7 @@
 package io.ruthven.http;
 
 import io.ruthven.csv.json.JsonInputException;
+import io.ruthven.csv.table.TableInputException;
 import io.ruthven.http.transport.Exchange;
 import io.ruthven.protocol.command.InvalidCommandException;
 import io.ruthven.protocol.wire.ErrorCode;
@@ -138,7 +139,7 @@ final class Router {
         if (failure instanceof JsonInputException error && error.isTooLarge()) {
             return ApiException.ofTooLarge(String.valueOf(error.getMessage()));
         }
-        if (failure instanceof InvalidCommandException || failure instanceof JsonInputException) {
+        if (failure instanceof InvalidCommandException || failure instanceof JsonInputException || failure instanceof TableInputException) {
             return ApiException.ofBadRequest(String.valueOf(failure.getMessage()));
         }
         LOG.error("An HTTP request failed", failure);

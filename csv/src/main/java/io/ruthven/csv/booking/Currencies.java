@@ -2,6 +2,7 @@ package io.ruthven.csv.booking;
 
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
+import io.ruthven.csv.InputField;
 import java.util.Currency;
 import java.util.Locale;
 import java.util.Map;
@@ -69,12 +70,12 @@ public final class Currencies {
                                 .contains(code));
     }
 
-    public static String parseCode(CsvField field) {
+    public static String parseCode(InputField field) {
         String code = field.getText();
         if (!code.matches("[A-Za-z0-9]+")) {
             throw field.createError("expected a currency code, such as USD");
         }
-        CsvField synonym = field.getSynonym();
+        InputField synonym = field.getSynonym();
         if (synonym != null && !synonym.isEmpty() && !isSameCurrency(synonym.getText(), normalizeCode(code))) {
             throw synonym.createError(
                     "this contradicts the currency " + code + "; pass --ignore-column for one of the two");

@@ -1,5 +1,8 @@
 package io.ruthven.csv.json;
 
+import io.ruthven.csv.InputRow;
+import io.ruthven.csv.table.Table;
+import io.ruthven.csv.table.TableRow;
 import io.ruthven.csv.booking.FieldResolver;
 import io.ruthven.csv.booking.FillParser;
 import io.ruthven.csv.booking.InstrumentUnits;
@@ -22,7 +25,7 @@ public final class FillUnit {
 
     private final String groupId;
     private final List<Trade> trades = new ArrayList<>(1);
-    private final List<JsonFields> fills = new ArrayList<>(1);
+    private final List<InputRow> fills = new ArrayList<>(1);
 
     /** Set during parsing if a fill has an unknown name. */
     private Reason nameReason = Reason.NONE;
@@ -45,25 +48,50 @@ public final class FillUnit {
     public static List<FillUnit> parseUnits(
             List<JsonFields> fills, FieldResolver resolver, IntSupplier stateMachineVersion) {
         List<FillUnit> units = new ArrayList<>(fills.size());
-        FillUnit unit = null;
         for (JsonFields fill : fills) {
             FillParser parser = new FillParser(fill::getField, resolver, stateMachineVersion);
-            InstrumentUnits.createUnitsCheck(
-                            fill::getField, fill.getField(ReferenceIndex.INSTRUMENT_COLUMN), resolver.instruments())
-                    .ifPresent(Runnable::run);
+            createUnitsCheck(fill, resolver).run();
             fill.checkAllRequested();
-            String groupId = parser.getGroupId();
-            if (groupId.isEmpty() || unit == null || !unit.groupId.equals(groupId)) {
-                unit = new FillUnit(groupId);
-                units.add(unit);
-            }
-            try {
-                unit.addFill(parser, fill, resolver);
-            } catch (InvalidCommandException e) {
-                throw fill.createError(String.valueOf(e.getMessage()));
-            }
+            appendFill(units, parser, fill, resolver);
         }
         return units;
+    }
+
+    /** Throws {@link io.ruthven.csv.table.TableInputException} if any field of any row is invalid. */
+    public static List<FillUnit> parseUnits(Table table, FieldResolver resolver, IntSupplier stateMachineVersion) {
+        TableRow cursor = table.openRow(0);
+        FillParser parser = new FillParser(cursor::getField, resolver, stateMachineVersion);
+        Runnable unitsCheck = createUnitsCheck(cursor, resolver);
+        table.checkAllRequested();
+        List<FillUnit> units = new ArrayList<>(table.getRowCount());
+        for (int index = 0; index < table.getRowCount(); index++) {
+            cursor.moveTo(index);
+            unitsCheck.run();
+            appendFill(units, parser, table.openRow(index), resolver);
+        }
+        return units;
+    }
+
+    private static Runnable createUnitsCheck(InputRow fill, FieldResolver resolver) {
+        return InstrumentUnits.createUnitsCheck(
+                        fill::getField, fill.getField(ReferenceIndex.INSTRUMENT_COLUMN), resolver.instruments())
+                .orElse(() -> {});
+    }
+
+    private static void appendFill(List<FillUnit> units, FillParser parser, InputRow fill, FieldResolver resolver) {
+        String groupId = parser.getGroupId();
+        if (groupId.isEmpty() || units.isEmpty() || !units.get(units.size() - 1).groupId.equals(groupId)) {
+            units.add(new FillUnit(groupId));
+        }
+        FillUnit unit = units.get(units.size() - 1);
+        if (unit.trades.size() == Group.MAX_MEMBER_COUNT) {
+            throw fill.createError("group_id '" + groupId + "' has more than " + Group.MAX_MEMBER_COUNT + " fills");
+        }
+        try {
+            unit.addFill(parser, fill, resolver);
+        } catch (InvalidCommandException e) {
+            throw fill.createError(String.valueOf(e.getMessage()));
+        }
     }
 
     public boolean isGroup() {
@@ -75,8 +103,8 @@ public final class FillUnit {
         return trades;
     }
 
-    /** Returns the object of each of {@link #getTrades}. */
-    public List<JsonFields> getFills() {
+    /** Returns the input of each of {@link #getTrades}. */
+    public List<InputRow> getFills() {
         return fills;
     }
 
@@ -89,7 +117,7 @@ public final class FillUnit {
         return nameReason;
     }
 
-    private void addFill(FillParser parser, JsonFields fill, FieldResolver resolver) {
+    private void addFill(FillParser parser, InputRow fill, FieldResolver resolver) {
         fills.add(fill);
         try {
             trades.add(parser.parseTrade());

@@ -2,6 +2,7 @@ package io.ruthven.csv.json;
 
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.InputField;
+import io.ruthven.csv.InputRow;
 import io.ruthven.csv.KeyKind;
 import io.ruthven.csv.booking.Columns;
 import io.ruthven.csv.booking.ReferenceIndex;
@@ -28,7 +29,7 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.MissingNode;
 
 /** Reads one JSON object. An error names the field's path and value. */
-public final class JsonFields {
+public final class JsonFields implements InputRow {
     /** The readers of these columns compare the meaning of two names. Any other values must have equal text. */
     private static final Set<CsvColumn> COMPARED_COLUMNS = Set.of(
             ReferenceIndex.ACCOUNT_COLUMN,
@@ -99,6 +100,7 @@ public final class JsonFields {
     }
 
     /** Returns the first name of {@code column} that has a value, with the second as its synonym.  */
+    @Override
     public InputField getField(CsvColumn column) {
         List<JsonField> fields = new ArrayList<>(1);
         for (String name : column.names()) {
@@ -121,22 +123,22 @@ public final class JsonFields {
             if (!other.isEmpty()
                     && !other.hasText(first.getText())
                     && (index > 1 || !COMPARED_COLUMNS.contains(column) || areBothIds(first, other))) {
-                throw other.createError("this contradicts field " + first.name() + " with the value " + first.value());
+                throw other.createError("this contradicts field " + first.getName() + " with the value " + first.getValue());
             }
         }
-        return createField(first.name(), fields.get(1));
+        return createField(first.getName(), fields.get(1));
     }
 
     private static boolean areBothIds(JsonField first, JsonField second) {
         return first.getKeyKind() == KeyKind.ID
                 && second.getKeyKind() != KeyKind.NAME
-                && second.value().isNumber();
+                && second.getValue().isNumber();
     }
 
     public Optional<String> findText(String name) {
         return Optional.of(createField(name, null))
                 .filter(JsonField::isPresent)
-                .map(field -> field.value().asString());
+                .map(field -> field.getValue().asString());
     }
 
     /** Returns the fields of an object of strings. A null is an empty string. */
@@ -164,6 +166,7 @@ public final class JsonFields {
                 .toList();
     }
 
+    @Override
     public JsonInputException createError(String problem) {
         return new JsonInputException(path + ": " + problem);
     }
