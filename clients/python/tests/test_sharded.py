@@ -86,3 +86,7 @@ def test_reads_continue_without_a_shard_server(cluster: LocalCluster) -> None:
             with pytest.raises(RequestError) as failure:
                 client.read_positions(account_id, instrument_id, desk=desk)
             assert failure.value.code == "not_found"
+        with pytest.raises(RequestError, match="no account has the desk"):
+            client.read_positions(desk="x" * 3000)
+        with pytest.raises(RequestError, match="is not defined"):
+            client.read_positions("x" * 3600)

@@ -18,6 +18,7 @@ from ruthven._voters import VoterDirectory
 from ruthven.errors import ConfigError, CorruptCutError, RequestError, UnavailableError
 
 _FIRST_ATTEMPT_TIMEOUT_S = 1.0
+_TIMEOUT_S_PER_BYTE = 1e-6
 _ROUND_DELAY_S = 0.05
 _LEADER_RETRY_INTERVAL_S = 60.0
 # A replica with a foreign disk or an outdated registry gives these alone, so they count only from a majority.
@@ -61,7 +62,7 @@ class Transport:
     def send_request(self, url: str, body: Body | None, parse_response: Callable[[Response], _Result]) -> _Result:
         """Sends a POST if there is a ``body``, else a GET. A response that does not parse counts as a failure."""
         deadline = time.monotonic() + self._timeout_s
-        attempt_timeout_s = _FIRST_ATTEMPT_TIMEOUT_S
+        attempt_timeout_s = _FIRST_ATTEMPT_TIMEOUT_S + (len(body.contents) * _TIMEOUT_S_PER_BYTE if body else 0)
         failures: dict[str, Exception] = {}
         refusing_addresses: set[str] = set()
         self.sent_attempt_count = 0

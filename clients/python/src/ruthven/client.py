@@ -104,7 +104,7 @@ class Client:
         return self._submit_table("instruments", instruments)
 
     def load_attributes(self, attributes: object) -> Results:
-        """Sets each column beside ``account_id`` or ``instrument_id`` as an attribute. A null keeps its value."""
+        """Sets each column beside ``account_id`` or ``instrument_id`` as an attribute. A null removes it."""
         return self._submit_table("attributes", attributes)
 
     def read_positions(

@@ -130,7 +130,9 @@ final class ApiCall implements AutoCloseable {
     byte[] readBytes(String mediaType, int maxBytes) throws IOException {
         if (!exchange.getRequestHeader("Content-Type").toLowerCase(Locale.ROOT).startsWith(mediaType)) {
             throw new ApiException(
-                    HttpURLConnection.HTTP_UNSUPPORTED_TYPE, "unsupported_media_type", "Content-Type must be " + mediaType);
+                    HttpURLConnection.HTTP_UNSUPPORTED_TYPE,
+                    "unsupported_media_type",
+                    "Content-Type must be " + mediaType);
         }
         long declaredLength = exchange.getBodyLength();
         checkBodyLength(declaredLength, maxBytes);

@@ -1,9 +1,9 @@
 package io.ruthven.http;
 
 import io.ruthven.csv.InputField;
+import io.ruthven.csv.InputRow;
 import io.ruthven.csv.KeyKind;
 import io.ruthven.csv.booking.ReferenceIndex;
-import io.ruthven.csv.InputRow;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.Execution;
@@ -29,7 +29,8 @@ record NamedTrade(Trade trade, boolean namesAccount, boolean namesInstrument) {
     /** Returns whether the booking with this trade's identity differs from it at most in the IDs of its names. */
     boolean mayBeBooked(ApiCall call, Watermark decidedAt) {
         return HistoryPage.decode(
-                        call.runQueryAfter(decidedAt, new Query.Fill(trade.id().toBytes())).fragment())
+                        call.runQueryAfter(decidedAt, new Query.Fill(trade.id().toBytes()))
+                                .fragment())
                 .entries()
                 .stream()
                 .anyMatch(entry -> entry.command() instanceof Trade booked

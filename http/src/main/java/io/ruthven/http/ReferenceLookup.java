@@ -9,10 +9,10 @@ import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.ReferenceFilter;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Function;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Resolves the names in one request. It queries the replica only if a name occurs, and only for the request's own. */
@@ -23,8 +23,7 @@ final class ReferenceLookup {
     private ReferenceLookup() {}
 
     static ReferenceIndex indexAccounts(ApiCall call, Supplier<List<String>> keys) {
-        return ReferenceIndex.ofAccounts(
-                () -> listEntries(call, Query.Table.ACCOUNTS, keys.get(), Account::decode));
+        return ReferenceIndex.ofAccounts(() -> listEntries(call, Query.Table.ACCOUNTS, keys.get(), Account::decode));
     }
 
     static ReferenceIndex indexInstruments(ApiCall call, Supplier<List<String>> keys) {

@@ -41,8 +41,7 @@ final class ReferenceTables {
                 table,
                 row,
                 () -> new UpdateAccount(
-                        new Account(parseId(id), parseName(name), desk.isEmpty() ? "" : parseName(desk)),
-                        selectStated(fields)));
+                        new Account(parseId(id), parseName(name), parseOptionalName(desk)), selectStated(fields)));
     }
 
     static List<Command> parseInstruments(Table table) {
@@ -73,7 +72,7 @@ final class ReferenceTables {
                         selectStated(fields)));
     }
 
-    /** Every column but the ID is an attribute. */
+    /** Every column but the ID is an attribute, which an empty value removes. */
     static List<Command> parseAttributes(Table table) {
         TableRow row = table.openRow(0);
         boolean hasAccounts = row.getField(ACCOUNT_ID).isPresent();
@@ -90,8 +89,8 @@ final class ReferenceTables {
                         owner,
                         parseId(id),
                         fields.entrySet().stream()
-                                .filter(entry -> !entry.getValue().isEmpty())
-                                .collect(Collectors.toMap(Map.Entry::getKey, entry -> parseName(entry.getValue())))));
+                                .collect(Collectors.toMap(
+                                        Map.Entry::getKey, entry -> parseOptionalName(entry.getValue())))));
     }
 
     private static List<Command> parseRows(Table table, TableRow row, Supplier<Command> parser) {
@@ -121,6 +120,10 @@ final class ReferenceTables {
 
     private static String parseName(InputField field) {
         return CsvField.normalizeText(field.getIdText()).strip();
+    }
+
+    private static String parseOptionalName(InputField field) {
+        return field.isEmpty() ? "" : parseName(field);
     }
 
     private static int parseScale(InputField field, int defaultScale) {

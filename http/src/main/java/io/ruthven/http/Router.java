@@ -139,7 +139,9 @@ final class Router {
         if (failure instanceof JsonInputException error && error.isTooLarge()) {
             return ApiException.ofTooLarge(String.valueOf(error.getMessage()));
         }
-        if (failure instanceof InvalidCommandException || failure instanceof JsonInputException || failure instanceof TableInputException) {
+        if (failure instanceof InvalidCommandException
+                || failure instanceof JsonInputException
+                || failure instanceof TableInputException) {
             return ApiException.ofBadRequest(String.valueOf(failure.getMessage()));
         }
         LOG.error("An HTTP request failed", failure);

@@ -98,8 +98,8 @@ final class TableEndpoints {
             ClientSequence part = sequence.isPresent()
                     ? new ClientSequence(sequence.clientId(), sequence.first() + results.size(), sequence.first())
                     : sequence;
-            Response.Results response =
-                    call.submitCommands(part, encodeSubmission(commands.subList(results.size(), commands.size()), writer));
+            Response.Results response = call.submitCommands(
+                    part, encodeSubmission(commands.subList(results.size(), commands.size()), writer));
             for (ByteReader decided = new ByteReader(response.results()); decided.hasRemaining(); ) {
                 results.add(Result.decode(decided));
             }

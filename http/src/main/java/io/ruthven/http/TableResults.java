@@ -50,7 +50,8 @@ final class TableResults {
                 watermark.position(),
                 watermark.term(),
                 indexesByOutcome.keySet().stream()
-                        .map(outcome -> new OutcomeBody(outcome.status().getLabel(), outcome.reason().getLabel()))
+                        .map(outcome -> new OutcomeBody(
+                                outcome.status().getLabel(), outcome.reason().getLabel()))
                         .toList(),
                 Arrays.copyOf(outcomeIndexes, rowCount),
                 Arrays.copyOf(positions, rowCount)));

@@ -18,7 +18,8 @@ final class VoterHeader {
     static String formatValue(ClusterDirectory directory, int leaderId) {
         Map<Integer, String> addresses = new TreeMap<>();
         for (ClusterDirectory.Server server : directory.servers()) {
-            if (directory.voterIds().contains(server.id()) && !server.httpAddress().isEmpty()) {
+            if (directory.voterIds().contains(server.id())
+                    && !server.httpAddress().isEmpty()) {
                 addresses.put(server.id(), server.httpAddress());
             }
         }

@@ -11,10 +11,10 @@ import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.ReadBarrier;
 import io.ruthven.protocol.wire.ReadKey;
-import io.ruthven.protocol.wire.ReferenceFilter;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Response.Answer;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -82,9 +82,8 @@ public final class ClusterReader {
             return openOnShards(new Selection.Accounts(List.of(), Scope.ALL)).thenCompose(AnswerCollector::collectList);
         }
         if (query instanceof Query.Lookup lookup) {
-            ReferenceFilter filter = lookup.filter();
-            Scope scope = filter.includesNumericNames() ? Scope.NUMERIC_NAMES : Scope.ONLY_KEYS;
-            return openOnShards(new Selection.Accounts(filter.keys(), scope)).thenCompose(AnswerCollector::collectList);
+            return DividedLookup.lookUpAccounts(
+                    lookup.filter(), selection -> openOnShards(selection).thenCompose(AnswerCollector::collectList));
         }
         return order.addRead(
                 context.getSeenPosition(),
@@ -134,6 +133,10 @@ public final class ClusterReader {
 
     private CompletableFuture<PagedRead> openOnShards(Selection selection) {
         return retryOnShards(attempt -> {
+                    if (selection instanceof Selection.Rows rows
+                            && rows.desk().getBytes(StandardCharsets.UTF_8).length > MarkRead.MAX_DESK_BYTES) {
+                        Query.Rows.checkDesk(rows.desk(), false);
+                    }
                     MarkRead marker =
                             new MarkRead(context.platform().getRandom().nextLong(), selection);
                     return context.submitter().apply(marker).thenCompose(result -> {

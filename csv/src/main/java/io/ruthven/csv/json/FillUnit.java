@@ -1,14 +1,14 @@
 package io.ruthven.csv.json;
 
 import io.ruthven.csv.InputRow;
-import io.ruthven.csv.table.Table;
-import io.ruthven.csv.table.TableRow;
 import io.ruthven.csv.booking.FieldResolver;
 import io.ruthven.csv.booking.FillParser;
 import io.ruthven.csv.booking.InstrumentUnits;
 import io.ruthven.csv.booking.ReferenceIndex;
 import io.ruthven.csv.booking.RowRejectedException;
 import io.ruthven.csv.booking.UnknownNames;
+import io.ruthven.csv.table.Table;
+import io.ruthven.csv.table.TableRow;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.InvalidCommandException;
@@ -80,7 +80,9 @@ public final class FillUnit {
 
     private static void appendFill(List<FillUnit> units, FillParser parser, InputRow fill, FieldResolver resolver) {
         String groupId = parser.getGroupId();
-        if (groupId.isEmpty() || units.isEmpty() || !units.get(units.size() - 1).groupId.equals(groupId)) {
+        if (groupId.isEmpty()
+                || units.isEmpty()
+                || !units.get(units.size() - 1).groupId.equals(groupId)) {
             units.add(new FillUnit(groupId));
         }
         FillUnit unit = units.get(units.size() - 1);

@@ -123,7 +123,8 @@ public final class JsonFields implements InputRow {
             if (!other.isEmpty()
                     && !other.hasText(first.getText())
                     && (index > 1 || !COMPARED_COLUMNS.contains(column) || areBothIds(first, other))) {
-                throw other.createError("this contradicts field " + first.getName() + " with the value " + first.getValue());
+                throw other.createError(
+                        "this contradicts field " + first.getName() + " with the value " + first.getValue());
             }
         }
         return createField(first.getName(), fields.get(1));

@@ -94,7 +94,10 @@ public final class Table {
         }
         TableField synonym = new TableField(row, found.get(1).name(), found.get(1), null);
         TableField field = new TableField(row, found.get(0).name(), found.get(0), synonym);
-        if (found.size() > 2 || field.getKeyKind() != KeyKind.ID || synonym.getKeyKind() != KeyKind.NAME || !isKey(column)) {
+        if (found.size() > 2
+                || field.getKeyKind() != KeyKind.ID
+                || synonym.getKeyKind() != KeyKind.NAME
+                || !isKey(column)) {
             throw new TableInputException("the columns "
                     + found.stream().map(TableColumn::name).toList() + " have the same meaning; pass one of them");
         }

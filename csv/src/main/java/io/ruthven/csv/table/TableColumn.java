@@ -32,8 +32,8 @@ record TableColumn(String name, Type type, byte[] bytes, int offsetsStart, int t
         for (int index = 0; index <= rowCount; index++) {
             int offset = reader.readInt();
             if (offset < textLength) {
-                throw new MalformedDataException(
-                        "offset " + index + " of column " + name + " is " + offset + "; expected at least " + textLength);
+                throw new MalformedDataException("offset " + index + " of column " + name + " is " + offset
+                        + "; expected at least " + textLength);
             }
             textLength = offset;
         }

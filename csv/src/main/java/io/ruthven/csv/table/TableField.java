@@ -115,7 +115,8 @@ final class TableField extends StandardField {
         }
         if (text.length() > MAX_VALUE_LENGTH) {
             throw createError(
-                    text.substring(0, MAX_VALUE_LENGTH) + "...", "expected at most " + MAX_VALUE_LENGTH + " characters");
+                    text.substring(0, MAX_VALUE_LENGTH) + "...",
+                    "expected at most " + MAX_VALUE_LENGTH + " characters");
         }
         return text;
     }

@@ -11,6 +11,21 @@ import io.ruthven.protocol.MalformedDataException;
  * @param readId a random number, which distinguishes this read from one at the same position of another history
  */
 public record MarkRead(long readId, Selection selection) implements Command {
+    /** The keys of a lookup, with their length prefixes. Both limits keep a marker within one history record. */
+    public static final int MAX_KEY_BYTES = 3500;
+
+    public static final int MAX_DESK_BYTES = 1024;
+
+    public MarkRead {
+        if (selection instanceof Selection.Accounts accounts) {
+            ByteWriter keys = new ByteWriter();
+            accounts.keys().forEach(keys::writeString);
+            Fields.checkRange("byte count of keys", keys.getLength(), 0, MAX_KEY_BYTES);
+        } else {
+            Fields.checkText("desk", ((Selection.Rows) selection).desk(), 0, MAX_DESK_BYTES);
+        }
+    }
+
     @Override
     public CommandType getType() {
         return selection instanceof Selection.Rows ? CommandType.MARK_READ : CommandType.MARK_LOOKUP;
