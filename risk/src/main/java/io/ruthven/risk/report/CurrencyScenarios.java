@@ -1,107 +1,95 @@
 package io.ruthven.risk.report;
 
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.risk.book.InstrumentTable;
 import io.ruthven.risk.scenario.InstrumentScenarios.Series;
 import io.ruthven.risk.scenario.MissingDataException;
 import io.ruthven.risk.scenario.ScenarioSet;
-import java.util.ArrayList;
+import io.ruthven.risk.valuation.Prices;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What exchange rates do to today's value of each row, cash included. With a price change r and a rate change f, a
  * position worth V with cash C gains V r (1 + f) + (V + C) f. This is the second term; the first is part of the
- * {@link ScenarioMatrix}.
+ * {@link ScenarioMatrix}. Immutable.
  */
 final class CurrencyScenarios {
-    private static final int FIXED_RATE = -1;
+    private final InstrumentTable instruments;
 
-    private final Portfolio portfolio;
-    private final List<Series> rateReturns = new ArrayList<>();
+    // By currency. A fixed rate has neither.
+    private final @Nullable Series[] rateReturns;
+    private final @Nullable String[] missingReasons;
 
-    // By instrument: the index into rateReturns, and the value of one unscaled unit in the report's currency.
-    private final int[] rateIndexes;
-    private final double[] quantityValues;
-    private final double[] cashValues;
+    private final boolean hasRateRisk;
+
+    /** For each instrument whose rate moves, the values of one unscaled unit of quantity and of cash. */
+    private final double[] unitValues;
 
     CurrencyScenarios(
-            Portfolio portfolio,
-            AccountValuation valuation,
-            ScenarioSet scenarios,
-            Set<String> constantRateCurrencies,
-            MissingInputs missing) {
-        this.portfolio = portfolio;
-        rateIndexes = new int[portfolio.instruments.size()];
-        quantityValues = new double[rateIndexes.length];
-        cashValues = new double[rateIndexes.length];
-        Arrays.fill(rateIndexes, FIXED_RATE);
-        Map<String, List<Integer>> instrumentsByCurrency = IntStream.range(0, rateIndexes.length)
-                .filter(portfolio::hasBalance)
-                .boxed()
-                .collect(Collectors.groupingBy(
-                        index -> portfolio.instruments.get(index).currency(), TreeMap::new, Collectors.toList()));
-        instrumentsByCurrency.forEach((currency, instruments) -> {
+            InstrumentTable instruments, Prices prices, ScenarioSet scenarios, Set<String> constantRateCurrencies) {
+        this.instruments = instruments;
+        List<String> currencies = instruments.listCurrencies();
+        rateReturns = new Series[currencies.size()];
+        missingReasons = new String[currencies.size()];
+        for (int currency = 0; currency < currencies.size(); currency++) {
             try {
-                Series returns = scenarios.findRateReturns(currency, valuation.getCurrency(), constantRateCurrencies);
-                if (returns != null) {
-                    addCurrency(returns, instruments, valuation);
-                }
+                rateReturns[currency] = scenarios.findRateReturns(
+                        currencies.get(currency), prices.getCurrency(), constantRateCurrencies);
             } catch (MissingDataException e) {
-                instruments.forEach(index -> missing.addMissingRate(index, String.valueOf(e.getMessage())));
+                missingReasons[currency] = String.valueOf(e.getMessage());
+            }
+        }
+        hasRateRisk = Arrays.stream(rateReturns).anyMatch(Objects::nonNull);
+        unitValues = new double[hasRateRisk ? 2 * instruments.getCount() : 0];
+        ParallelLoop.forEachIndex(unitValues.length / 2, index -> {
+            if (findRateReturns(index) != null) {
+                Instrument instrument = instruments.getInstrument(index);
+                unitValues[2 * index] = prices.getQuantityValue(instrument).doubleValue();
+                unitValues[2 * index + 1] = prices.getCashValue(instrument).doubleValue();
             }
         });
     }
 
     boolean hasRateRisk() {
-        return !rateReturns.isEmpty();
+        return hasRateRisk;
     }
 
-    /** Returns null if the rate of the currency of {@code instrument} is fixed. */
+    /** Returns null if the rate of the currency of {@code instrument} is fixed, or has no history. */
     @Nullable
     Series findRateReturns(int instrument) {
-        return rateIndexes[instrument] == FIXED_RATE ? null : rateReturns.get(rateIndexes[instrument]);
+        return rateReturns[instruments.getCurrencyIndex(instrument)];
+    }
+
+    /** Returns why the currency of {@code instrument} has no history, or null if it has one or needs none. */
+    @Nullable
+    String findMissingReason(int instrument) {
+        return missingReasons[instruments.getCurrencyIndex(instrument)];
     }
 
     /** Returns the value of {@code row} that is exposed to an exchange rate, in the report's currency. */
-    double getExposedValue(int row) {
-        int instrument = portfolio.instrumentIndexes[row];
-        return rateIndexes[instrument] == FIXED_RATE
-                ? 0
-                : portfolio.quantities[row] * quantityValues[instrument]
-                        + portfolio.getUnscaledCash(row) * cashValues[instrument];
+    double getExposedValue(AccountRows rows, int row) {
+        if (!hasRateRisk) {
+            return 0;
+        }
+        int offset = 2 * rows.instrumentIndexes[row];
+        return rows.quantities[row] * unitValues[offset] + rows.getUnscaledCash(row) * unitValues[offset + 1];
     }
 
-    void addAccountProfits(int account, double[] profits) {
-        double[] exposedValues = new double[rateReturns.size()];
-        for (int row = portfolio.firstRows[account]; row < portfolio.firstRows[account + 1]; row++) {
-            int rateIndex = rateIndexes[portfolio.instrumentIndexes[row]];
-            if (rateIndex != FIXED_RATE) {
-                exposedValues[rateIndex] += getExposedValue(row);
+    /** Adds the profits of the rows {@code start} to {@code end}. */
+    void addProfits(AccountRows rows, int start, int end, double[] profits) {
+        double[] exposedValues = new double[rateReturns.length];
+        for (int row = start; row < end; row++) {
+            exposedValues[instruments.getCurrencyIndex(rows.instrumentIndexes[row])] += getExposedValue(rows, row);
+        }
+        for (int currency = 0; currency < exposedValues.length; currency++) {
+            Series returns = rateReturns[currency];
+            if (returns != null && exposedValues[currency] != 0) {
+                ScenarioMatrix.addScaled(profits, exposedValues[currency], returns.values());
             }
         }
-        for (int rateIndex = 0; rateIndex < exposedValues.length; rateIndex++) {
-            if (exposedValues[rateIndex] != 0) {
-                ScenarioMatrix.addScaled(
-                        profits,
-                        exposedValues[rateIndex],
-                        rateReturns.get(rateIndex).values());
-            }
-        }
-    }
-
-    private void addCurrency(Series returns, List<Integer> instruments, AccountValuation valuation) {
-        for (int index : instruments) {
-            Instrument instrument = portfolio.instruments.get(index);
-            rateIndexes[index] = rateReturns.size();
-            quantityValues[index] = valuation.getQuantityValue(instrument).doubleValue();
-            cashValues[index] = valuation.getCashValue(instrument).doubleValue();
-        }
-        rateReturns.add(returns);
     }
 }

@@ -16,10 +16,20 @@ final class LossTail {
     private final Size shortfallSize;
     private final LowestValues worst;
 
-    LossTail(double[] profits, Size varSize, Size shortfallSize) {
+    LossTail(Size varSize, Size shortfallSize) {
         this.varSize = varSize;
         this.shortfallSize = shortfallSize;
         worst = new LowestValues(Math.max(varSize.wholeCount(), shortfallSize.wholeCount()) + 1);
+    }
+
+    static LossTail forSettings(RiskSettings settings, int scenarioCount) {
+        return new LossTail(
+                Size.of(scenarioCount, settings.confidence()), Size.of(scenarioCount, settings.shortfallConfidence()));
+    }
+
+    /** Makes this the tail of {@code profits}. */
+    void selectWorst(double[] profits) {
+        worst.clear();
         for (int scenario = 0; scenario < profits.length; scenario++) {
             worst.offerValue(profits[scenario], scenario);
         }

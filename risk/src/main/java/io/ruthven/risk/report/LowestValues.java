@@ -13,6 +13,11 @@ final class LowestValues {
         indexes = new int[capacity];
     }
 
+    void clear() {
+        count = 0;
+        threshold = Double.POSITIVE_INFINITY;
+    }
+
     void offerValue(double value, int index) {
         if (value >= threshold) {
             return;

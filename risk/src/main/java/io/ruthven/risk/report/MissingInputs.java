@@ -1,51 +1,67 @@
 package io.ruthven.risk.report;
 
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.cut.CutHeader;
+import io.ruthven.risk.scenario.MissingDataException;
+import io.ruthven.risk.scenario.SplitHistory;
+import io.ruthven.risk.valuation.Prices;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** The instruments of a portfolio that lack a mark, a rate or a history, each with its first cause. Thread-safe. */
+/** Explains which mark, rate or history a held instrument lacks. */
 final class MissingInputs {
-    private final Portfolio portfolio;
-    private final SortedMap<Integer, String> reasonsByInstrument = new ConcurrentSkipListMap<>();
-    private final boolean[] affectsQuantity;
-    private final boolean[] affectsCash;
+    private final Prices prices;
+    private final String subject;
+    private final Set<Integer> splitIds;
 
-    MissingInputs(Portfolio portfolio) {
-        this.portfolio = portfolio;
-        affectsQuantity = new boolean[portfolio.instruments.size()];
-        affectsCash = new boolean[affectsQuantity.length];
+    MissingInputs(CutHeader header, Prices prices, SplitHistory splits) {
+        this.prices = prices;
+        subject = header.marksVersion().isEmpty()
+                ? "cut " + header.position() + ", which has no marks version,"
+                : "marks version '" + header.marksVersion() + "'";
+        splitIds = splits.groupByInstrumentId().keySet();
     }
 
-    /** Records an input that only open positions need. */
-    void addMissingPrice(int instrument, String reason) {
-        affectsQuantity[instrument] = true;
-        reasonsByInstrument.putIfAbsent(instrument, reason);
-    }
-
-    /** Records an input that cash needs too. */
-    void addMissingRate(int instrument, String reason) {
-        affectsCash[instrument] = true;
-        addMissingPrice(instrument, reason);
-    }
-
-    boolean affectsAccount(int account) {
-        if (reasonsByInstrument.isEmpty()) {
-            return false;
-        }
-        for (int row = portfolio.firstRows[account]; row < portfolio.firstRows[account + 1]; row++) {
-            int instrument = portfolio.instrumentIndexes[row];
-            if ((affectsQuantity[instrument] && portfolio.quantities[row] != 0)
-                    || (affectsCash[instrument] && (portfolio.cashLows[row] | portfolio.cashHighs[row]) != 0)) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    List<MissingInput> listInputs() {
-        return reasonsByInstrument.entrySet().stream()
-                .map(entry -> new MissingInput(portfolio.instruments.get(entry.getKey()), entry.getValue()))
+    /** Returns each held instrument that lacks an input, with its first cause, in order of ID. */
+    List<MissingInput> listInputs(ScenarioMatrix matrix, Holdings holdings) {
+        return IntStream.range(0, matrix.instruments.getCount())
+                .filter(index -> (matrix.lacksPositionInput(index) && holdings.hasOpenPosition(index))
+                        || (matrix.lacksCashInput(index) && holdings.hasBalance(index)))
+                .mapToObj(index -> new MissingInput(
+                        matrix.instruments.getInstrument(index),
+                        describeCause(matrix, index, holdings.hasOpenPosition(index))))
                 .toList();
+    }
+
+    /** Returns why a balance in {@code instrument} has no value, or null if it has one. */
+    @Nullable
+    String findValuationCause(Instrument instrument, boolean isOpen) {
+        if (isOpen && !prices.hasMark(instrument)) {
+            return subject + " lacks the mark"
+                    + (splitIds.contains(instrument.id())
+                            ? ", or its units after a split are unknown; load one with --as-of"
+                            : "");
+        }
+        return prices.hasRate(instrument)
+                ? null
+                : subject + " lacks the exchange rate from " + instrument.currency() + " to " + prices.getCurrency();
+    }
+
+    private String describeCause(ScenarioMatrix matrix, int index, boolean isOpen) {
+        String cause = findValuationCause(matrix.instruments.getInstrument(index), isOpen);
+        if (cause == null) {
+            cause = matrix.currencies.findMissingReason(index);
+        }
+        if (cause != null) {
+            return cause;
+        }
+        try {
+            matrix.getScenarios(index);
+        } catch (MissingDataException e) {
+            return String.valueOf(e.getMessage());
+        }
+        throw new IllegalStateException("instrument index " + index + " has no series, but lacks no input");
     }
 }

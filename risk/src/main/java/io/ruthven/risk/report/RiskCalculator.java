@@ -1,278 +1,294 @@
 package io.ruthven.risk.report;
 
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.ExchangeRate;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutContents;
+import io.ruthven.protocol.cut.InvalidSelectionException;
 import io.ruthven.protocol.cut.RowSelection;
-import io.ruthven.risk.report.RiskFigures.Contributor;
-import io.ruthven.risk.report.RiskReport.AccountRisk;
+import io.ruthven.risk.book.AccountTable;
+import io.ruthven.risk.book.InstrumentTable;
+import io.ruthven.risk.book.TableCache;
 import io.ruthven.risk.report.RiskReport.DeskRisk;
 import io.ruthven.risk.report.RiskReport.GroupRisk;
 import io.ruthven.risk.scenario.CutDates;
+import io.ruthven.risk.scenario.InstrumentScenarios;
 import io.ruthven.risk.scenario.MarketData;
+import io.ruthven.risk.scenario.MissingDataException;
 import io.ruthven.risk.scenario.RetiredInstruments;
+import io.ruthven.risk.scenario.ScenarioCalendar;
+import io.ruthven.risk.scenario.ScenarioDates;
 import io.ruthven.risk.scenario.ScenarioSet;
+import io.ruthven.risk.scenario.SeriesIndex;
 import io.ruthven.risk.scenario.SplitHistory;
+import io.ruthven.risk.valuation.Prices;
+import java.time.LocalDate;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
-import java.util.concurrent.ForkJoinTask;
-import java.util.function.Supplier;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Historical simulation with a linear model. A desk's and the firm's figures come from summed scenario vectors. */
+/**
+ * Historical simulation with a linear model. A desk's and the firm's figures come from summed scenario vectors. No figure
+ * leaves a position out: one that would need a missing input is absent.
+ *
+ * <p>An instance keeps what it has derived from the reference data of the latest cut. Thread-safe, so the workers of one
+ * process can share one.
+ */
 public final class RiskCalculator {
-    /** Sums are split at fixed boundaries, so their rounding does not depend on the thread count. */
-    private static final int ACCOUNTS_PER_PARTIAL_SUM = 1024;
+    /** Each takes 8 bytes per scenario, in memory and in a file. */
+    private static final int MAX_GROUP_VECTOR_COUNT = 250_000;
 
-    private static final String NO_DESK = "";
+    /** What a report's scenarios take from the holdings. */
+    private record Basis(String currency, ScenarioDates dates) {}
 
-    private record Sum(Amounts amounts, double[] scenarioProfits) {
-        Sum(RiskFigures figures) {
-            this(figures.amounts(), figures.scenarioProfits());
-        }
-    }
+    private final MarketData marketData;
+    private final RiskSettings settings;
+    private final RetiredInstruments retired;
+    private final TableCache tables = new TableCache();
+    private final Memo<SeriesIndex> seriesIndexes = new Memo<>();
+    private final Memo<ScenarioDates> defaultDates = new Memo<>();
+    private final Memo<ScenarioSet> scenarioSets = new Memo<>();
+    private final Memo<ScenarioMatrix> matrices = new Memo<>();
+    private final AtomicLong marksGeneration = new AtomicLong();
 
-    private final Portfolio portfolio;
-    private final MissingInputs missing;
-    private final AccountValuation valuation;
-    private final ScenarioSet scenarios;
-    private final CurrencyScenarios currencies;
-    private final ScenarioMatrix matrix;
-    private final int scenarioCount;
-    private final int contributorCount;
-    private final LossTail.Size varSize;
-    private final LossTail.Size shortfallSize;
-    private final AccountRisk[] accounts;
-
-    private RiskCalculator(
-            Cut cut,
-            Portfolio portfolio,
-            SplitHistory splits,
-            MarketData marketData,
-            RiskSettings settings,
-            RetiredInstruments retired) {
-        this.portfolio = portfolio;
-        missing = new MissingInputs(portfolio);
-        valuation = new AccountValuation(cut, portfolio, settings.currency(), splits, missing);
-        scenarios = new ScenarioSet(
-                marketData,
-                portfolio.instruments,
-                index -> portfolio.hasOpenPosition[index],
-                splits,
-                retired,
-                CutDates.of(cut));
-        currencies = new CurrencyScenarios(portfolio, valuation, scenarios, settings.constantRateCurrencies(), missing);
-        matrix = new ScenarioMatrix(portfolio, valuation, scenarios, currencies, missing);
-        scenarioCount = scenarios.getDates().size();
-        contributorCount = settings.contributorCount();
-        varSize = LossTail.Size.of(scenarioCount, settings.confidence());
-        shortfallSize = LossTail.Size.of(scenarioCount, settings.shortfallConfidence());
-        accounts = new AccountRisk[portfolio.accounts.size()];
-    }
-
-    /** No figure leaves a position out: one that would need a missing input is absent. */
-    public static RiskReport computeReport(Cut cut, SplitHistory splits, MarketData marketData, RiskSettings settings) {
-        return computeReport(cut, splits, marketData, settings, RetiredInstruments.NONE);
-    }
+    /** The basis of all instruments, and that of the held ones, in the latest whole report. */
+    private volatile Map<Basis, Basis> heldBases = Map.of();
 
     /** Also accepts the overrides of {@code retired} instruments, and lists them. */
-    public static RiskReport computeReport(
-            Cut cut, SplitHistory splits, MarketData marketData, RiskSettings settings, RetiredInstruments retired) {
-        RowSelection selection = RowSelection.evaluateConditions(cut, settings.conditions());
-        Portfolio portfolio = Portfolio.decodeCut(cut).selectRows(selection);
-        List<GroupRisk> groups = List.of();
-        if (!settings.groupNames().isEmpty()) {
-            // The same rows need the same inputs, and so get the same currency.
-            RowGroups rowGroups = RowGroups.groupRows(cut, selection, portfolio, settings.groupNames());
-            groups = new RiskCalculator(cut, rowGroups.rows(), splits, marketData, settings, retired)
-                    .computeGroups(rowGroups.keys());
+    public RiskCalculator(MarketData marketData, RiskSettings settings, RetiredInstruments retired) {
+        this.marketData = marketData;
+        this.settings = settings;
+        this.retired = retired;
+    }
+
+    public static RiskReport computeReport(Cut cut, SplitHistory splits, MarketData marketData, RiskSettings settings) {
+        return new RiskCalculator(marketData, settings, RetiredInstruments.NONE)
+                .computeReport(cut, cut.getChecksum(), cut.decodeSources(), splits);
+    }
+
+    /** Reports on a whole cut or snapshot, which may be closed afterwards. */
+    public RiskReport computeReport(
+            CutContents cut, String checksum, List<SourceStatistics> sources, SplitHistory splits) {
+        cut.requireAllSlices("a risk report");
+        Run run = new Run(cut, checksum, sources, splits);
+        // The rows decide the basis, which seldom changes. Assuming it saves a pass over them.
+        Basis defaultBasis = run.selectDefaultBasis();
+        Basis assumedBasis = heldBases.getOrDefault(defaultBasis, defaultBasis);
+        RowPass pass = run.evaluateRows(assumedBasis, true);
+        Basis heldBasis = new Basis(
+                run.selectCurrency(pass.holdings.listCurrencies()),
+                run.createCalendar(pass.holdings).selectDates());
+        heldBases = Map.of(defaultBasis, heldBasis);
+        return run.describeWholeBook(heldBasis.equals(assumedBasis) ? pass : run.evaluateRows(heldBasis, true));
+    }
+
+    /**
+     * Reports on the slices of a cut or snapshot, which may be closed afterwards.
+     *
+     * @param checksum empty for a snapshot
+     * @param keepsAccountVectors whether {@link RiskFigures#scenarioProfits} is available for accounts
+     */
+    public SliceReport computeSlices(
+            CutContents cut,
+            String checksum,
+            List<SourceStatistics> sources,
+            SplitHistory splits,
+            boolean keepsAccountVectors) {
+        Run run = new Run(cut, checksum, sources, splits);
+        boolean retainsRows = keepsAccountVectors || !settings.groupNames().isEmpty();
+        return run.describeSlices(run.evaluateRows(run.selectDefaultBasis(), retainsRows));
+    }
+
+    /** Makes the next report do the work of new marks, as a benchmark with constant marks requires. */
+    public void discardMarks() {
+        marksGeneration.incrementAndGet();
+    }
+
+    /** The inputs of one report. */
+    private final class Run {
+        private final CutContents cut;
+        private final String checksum;
+        private final List<SourceStatistics> sources;
+        private final SplitHistory splits;
+        private final CutDates cutDates;
+        private final List<ExchangeRate> rates;
+        private final AccountTable accounts;
+        private final Selection selection;
+        private final InstrumentTable instruments;
+        private final SeriesIndex seriesIndex;
+
+        Run(CutContents cut, String checksum, List<SourceStatistics> sources, SplitHistory splits) {
+            this.cut = cut;
+            this.checksum = checksum;
+            this.sources = sources;
+            this.splits = splits;
+            cutDates = CutDates.of(cut.getHeader(), sources);
+            rates = cut.decodeExchangeRates();
+            accounts = tables.getAccounts(cut);
+            selection = new Selection(RowSelection.evaluateConditions(cut, settings.conditions()), accounts);
+            instruments = tables.getInstruments(cut);
+            seriesIndex = seriesIndexes.getValue(
+                    List.of(instruments, splits),
+                    () -> new SeriesIndex(marketData, instruments.listInstruments(), splits, retired));
         }
-        RiskCalculator calculator = new RiskCalculator(cut, portfolio, splits, marketData, settings, retired);
-        calculator.computeAccounts();
-        List<DeskRisk> desks = calculator.computeDesks();
-        return new RiskReport(
-                cut.getHeader(),
-                cut.getChecksum(),
-                cut.decodeSources(),
-                marketData.getChecksums(),
-                calculator.scenarios.getDates(),
-                splits,
-                settings,
-                calculator.valuation.getCurrency(),
-                calculator.matrix.getOverrides(),
-                calculator.scenarios.getRetiredOverrides(),
-                calculator.missing.listInputs(),
-                calculator.computeFirm(desks),
-                desks.stream().filter(desk -> !desk.desk().equals(NO_DESK)).toList(),
-                List.of(calculator.accounts),
-                groups,
-                selection.includesAllInstruments());
-    }
 
-    /** Requires the portfolio of {@link RowGroups}. */
-    private List<GroupRisk> computeGroups(List<Map<String, String>> keys) {
-        GroupRisk[] groups = new GroupRisk[keys.size()];
-        ParallelLoop.forEachIndex(groups.length, group -> groups[group] = computeGroup(group, keys.get(group)));
-        Arrays.sort(groups, Comparator.comparing(GroupRisk::key, RowGroups.KEY_ORDER));
-        return List.of(groups);
-    }
-
-    private GroupRisk computeGroup(int group, Map<String, String> key) {
-        if (missing.affectsAccount(group)) {
-            return new GroupRisk(key, null, Double.NaN, Double.NaN);
+        /** Returns the basis of a book that holds every instrument. */
+        Basis selectDefaultBasis() {
+            LocalDate lastDate = cutDates.findLastPriceDate();
+            List<String> currencies = selection.rows.includesAllInstruments()
+                    ? instruments.listCurrencies()
+                    : IntStream.range(0, instruments.getCount())
+                            .filter(selection.rows::includesInstrument)
+                            .mapToObj(index -> instruments.getInstrument(index).currency())
+                            .toList();
+            return new Basis(
+                    selectCurrency(new HashSet<>(currencies)),
+                    defaultDates.getValue(
+                            List.of(seriesIndex, lastDate),
+                            () -> seriesIndex
+                                    .createCalendar(selection.rows::includesInstrument, lastDate)
+                                    .selectDates()));
         }
-        double[] profits = matrix.computeAccountProfits(group);
-        LossTail tail = new LossTail(profits, varSize, shortfallSize);
-        return new GroupRisk(key, valuation.valueAccount(group), tail.getValueAtRisk(), tail.computeShortfall(profits));
-    }
 
-    private void computeAccounts() {
-        // A pass of its own, because the scenarios would evict the marks from the CPU cache.
-        Amounts[] amounts = new Amounts[accounts.length];
-        ParallelLoop.forEachIndex(amounts.length, account -> amounts[account] = valuation.valueAccount(account));
-        ParallelLoop.forEachIndex(amounts.length, account -> computeAccount(account, amounts[account]));
-    }
-
-    private void computeAccount(int account, Amounts amounts) {
-        if (missing.affectsAccount(account)) {
-            accounts[account] = new AccountRisk(portfolio.accounts.get(account), null);
-            return;
+        String selectCurrency(Set<String> bookCurrencies) {
+            return Objects.requireNonNullElseGet(
+                    settings.currency(), () -> Prices.selectCurrency(bookCurrencies, rates));
         }
-        double[] profits = matrix.computeAccountProfits(account);
 
-        LossTail tail = new LossTail(profits, varSize, shortfallSize);
-        LowestValues instruments = new LowestValues(1);
-        for (int row = portfolio.firstRows[account]; row < portfolio.firstRows[account + 1]; row++) {
-            matrix.offerContribution(
-                    instruments,
-                    portfolio.instrumentIndexes[row],
-                    (double) portfolio.quantities[row],
-                    currencies.getExposedValue(row),
-                    tail);
+        ScenarioCalendar createCalendar(Holdings holdings) {
+            return seriesIndex.createCalendar(holdings::hasOpenPosition, cutDates.findLastPriceDate());
         }
-        accounts[account] = new AccountRisk(
-                portfolio.accounts.get(account),
-                new RiskFigures(
-                        amounts,
-                        tail.getValueAtRisk(),
-                        tail.computeShortfall(profits),
-                        profits,
-                        listInstruments(instruments),
-                        List.of()));
-    }
 
-    /** The accounts without a desk form the desk {@link #NO_DESK}. */
-    private List<DeskRisk> computeDesks() {
-        Map<String, List<Integer>> membersByDesk = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-        for (int account = 0; account < accounts.length; account++) {
-            membersByDesk
-                    .computeIfAbsent(portfolio.accounts.get(account).desk(), desk -> new ArrayList<>())
-                    .add(account);
+        RowPass evaluateRows(Basis basis, boolean retainsRows) {
+            ScenarioSet scenarios = scenarioSets.getValue(
+                    List.of(seriesIndex, cutDates, basis.dates),
+                    () -> new ScenarioSet(seriesIndex, cutDates, basis.dates));
+            ScenarioMatrix matrix = matrices.getValue(
+                    List.of(scenarios, basis.currency, TableCache.identifyMarks(cut), marksGeneration.get()),
+                    () -> new ScenarioMatrix(
+                            instruments,
+                            new Prices(TableCache.decodeMarks(cut), rates, basis.currency),
+                            scenarios,
+                            settings.constantRateCurrencies()));
+            return new RowPass(cut, matrix, accounts, selection, settings, retainsRows);
         }
-        return List.copyOf(membersByDesk.entrySet()).parallelStream()
-                .map(desk -> new DeskRisk(
-                        desk.getKey(),
-                        desk.getValue().stream().map(portfolio.accounts::get).toList(),
-                        describeGroup(desk.getValue(), () -> sumAccounts(desk.getValue()))))
-                .sorted(Comparator.comparing(DeskRisk::desk))
-                .toList();
-    }
 
-    private @Nullable RiskFigures computeFirm(List<DeskRisk> desks) {
-        return describeGroup(
-                IntStream.range(0, accounts.length).boxed().toList(),
-                () -> addSums(desks.stream()
-                        .map(desk -> new Sum(Objects.requireNonNull(desk.figures())))
-                        .toList()));
-    }
-
-    private RiskFigures getFigures(int account) {
-        return Objects.requireNonNull(accounts[account].figures());
-    }
-
-    /** Returns null if one of {@code members} has no figures. */
-    private @Nullable RiskFigures describeGroup(List<Integer> members, Supplier<Sum> sumSupplier) {
-        if (members.stream().anyMatch(account -> accounts[account].figures() == null)) {
-            return null;
-        }
-        Sum sum = sumSupplier.get();
-        double[] profits = sum.scenarioProfits();
-        LossTail tail = new LossTail(profits, varSize, shortfallSize);
-        ForkJoinTask<List<Contributor>> topAccounts =
-                ForkJoinTask.adapt(() -> findTopAccounts(members, tail)).fork();
-        return new RiskFigures(
-                sum.amounts(),
-                tail.getValueAtRisk(),
-                tail.computeShortfall(profits),
-                profits,
-                findTopInstruments(members, tail),
-                topAccounts.join());
-    }
-
-    private Sum sumAccounts(List<Integer> members) {
-        List<Sum> summands = members.size() <= ACCOUNTS_PER_PARTIAL_SUM
-                ? members.stream().map(account -> new Sum(getFigures(account))).toList()
-                : List.of(members.subList(0, members.size() / 2), members.subList(members.size() / 2, members.size()))
-                        .parallelStream()
-                        .map(this::sumAccounts)
-                        .toList();
-        return addSums(summands);
-    }
-
-    private Sum addSums(List<Sum> summands) {
-        Amounts amounts = Amounts.ZERO;
-        double[] profits = new double[scenarioCount];
-        for (Sum summand : summands) {
-            amounts = amounts.add(summand.amounts());
-            ScenarioMatrix.addScaled(profits, 1, summand.scenarioProfits());
-        }
-        return new Sum(amounts, profits);
-    }
-
-    private List<Contributor> findTopInstruments(List<Integer> members, LossTail tail) {
-        double[] netQuantities = new double[portfolio.instruments.size()];
-        double[] exposedValues = new double[netQuantities.length];
-        for (int account : members) {
-            for (int row = portfolio.firstRows[account]; row < portfolio.firstRows[account + 1]; row++) {
-                netQuantities[portfolio.instrumentIndexes[row]] += (double) portfolio.quantities[row];
-                if (currencies.hasRateRisk()) {
-                    exposedValues[portfolio.instrumentIndexes[row]] += currencies.getExposedValue(row);
+        RiskReport describeWholeBook(RowPass pass) {
+            int scenarioCount = pass.matrix.scenarioCount;
+            List<RowPass.Desk> desks = pass.listDesks();
+            List<Totals> deskTotals = desks.stream()
+                    .map(desk -> Totals.addTotals(desk.totals().sliceTotals(), scenarioCount))
+                    .toList();
+            // The firm is first, because it takes as long as all desks.
+            @Nullable RiskFigures[] figures = new RiskFigures[1 + desks.size()];
+            ParallelLoop.forEachIndex(
+                    figures.length,
+                    () -> new ContributorFinder(pass, settings.contributorCount()),
+                    (finder, index) -> figures[index] = index == 0
+                            ? describeScope(Totals.addTotals(deskTotals, scenarioCount), selection.accountIndexes, finder)
+                            : describeScope(deskTotals.get(index - 1), desks.get(index - 1).accountIndexes(), finder));
+            List<DeskRisk> deskRisks = new ArrayList<>();
+            for (int index = 0; index < desks.size(); index++) {
+                RowPass.Desk desk = desks.get(index);
+                if (!desk.getName().isEmpty()) {
+                    deskRisks.add(new DeskRisk(desk.getName(), listAccounts(desk), figures[1 + index]));
                 }
             }
+            deskRisks.sort(Comparator.comparing(DeskRisk::desk));
+            List<GroupRisk> groups = List.of();
+            if (!settings.groupNames().isEmpty()) {
+                RowGroups rowGroups = new RowGroups(cut, pass, settings.groupNames());
+                groups = rowGroups.mapGroups(
+                        group -> GroupRisk.ofTotals(rowGroups.listNames(), group, settings, scenarioCount));
+            }
+            return createReport(pass, listOverrides(pass), figures[0], deskRisks, groups);
         }
-        LowestValues instruments = new LowestValues(contributorCount);
-        for (int instrument = 0; instrument < netQuantities.length; instrument++) {
-            matrix.offerContribution(
-                    instruments, instrument, netQuantities[instrument], exposedValues[instrument], tail);
-        }
-        return listInstruments(instruments);
-    }
 
-    private List<Contributor> listInstruments(LowestValues negatedLosses) {
-        List<Contributor> contributors = new ArrayList<>(negatedLosses.getCount());
-        for (int rank = 0; rank < negatedLosses.getCount() && negatedLosses.getValue(rank) < 0; rank++) {
-            Instrument instrument = portfolio.instruments.get(negatedLosses.getIndex(rank));
-            contributors.add(new Contributor(instrument.id(), instrument.symbol(), -negatedLosses.getValue(rank)));
+        SliceReport describeSlices(RowPass pass) {
+            List<RowPass.Desk> desks = pass.listDesks();
+            Map<String, List<Account>> accountsByDesk = new LinkedHashMap<>();
+            desks.forEach(desk -> accountsByDesk.put(desk.getName(), listAccounts(desk)));
+            RowGroups groups = settings.groupNames().isEmpty() ? null : new RowGroups(cut, pass, settings.groupNames());
+            if (groups != null && groups.countVectors() > MAX_GROUP_VECTOR_COUNT) {
+                throw new InvalidSelectionException("grouping slices " + cut.getSlices() + " by "
+                        + String.join(", ", groups.listNames()) + " exceeds the limit of " + MAX_GROUP_VECTOR_COUNT
+                        + " vectors, of which each group has one per slice");
+            }
+            SliceTotals totals = new SliceTotals(
+                    cut.getSlices(),
+                    cut.getSliceCount(),
+                    cut.getLocalRowCount(),
+                    marketData.describeParameters(),
+                    pass.holdings.listCurrencies(),
+                    Prices.selectCurrency(Set.of(), rates),
+                    createCalendar(pass.holdings),
+                    selection.rows.listUnusedConditions(),
+                    desks.stream().map(RowPass.Desk::totals).toList(),
+                    groups == null ? List.of() : groups.listNames(),
+                    groups == null ? List.of() : groups.mapGroups(group -> group));
+            return new SliceReport(createReport(pass, Map.of(), null, List.of(), List.of()), totals, accountsByDesk);
         }
-        return contributors;
-    }
 
-    private List<Contributor> findTopAccounts(List<Integer> members, LossTail tail) {
-        LowestValues negatedLosses = new LowestValues(contributorCount);
-        for (int account : members) {
-            negatedLosses.offerValue(-tail.computeShortfall(getFigures(account).scenarioProfits()), account);
+        private RiskReport createReport(
+                RowPass pass,
+                Map<Instrument, InstrumentScenarios> overrides,
+                @Nullable RiskFigures firm,
+                List<DeskRisk> desks,
+                List<GroupRisk> groups) {
+            return new RiskReport(
+                    cut.getHeader(),
+                    checksum,
+                    sources,
+                    marketData.getChecksums(),
+                    pass.matrix.scenarios.getDates(),
+                    splits,
+                    settings,
+                    pass.matrix.prices.getCurrency(),
+                    overrides,
+                    seriesIndex.getRetiredOverrides(),
+                    new MissingInputs(cut.getHeader(), pass.matrix.prices, splits)
+                            .listInputs(pass.matrix, pass.holdings),
+                    firm,
+                    desks,
+                    pass.results.listRisks(selection.accountIndexes),
+                    groups,
+                    selection.rows.includesAllInstruments());
         }
-        List<Contributor> contributors = new ArrayList<>();
-        for (int rank = 0; rank < negatedLosses.getCount() && negatedLosses.getValue(rank) < 0; rank++) {
-            Account account = portfolio.accounts.get(negatedLosses.getIndex(rank));
-            contributors.add(new Contributor(account.id(), account.name(), -negatedLosses.getValue(rank)));
+
+        private List<Account> listAccounts(RowPass.Desk desk) {
+            return accounts.listAccounts(desk.accountIndexes());
         }
-        return contributors;
+
+        private @Nullable RiskFigures describeScope(Totals totals, int[] accountIndexes, ContributorFinder finder) {
+            return RiskFigures.ofTotals(
+                    totals,
+                    settings,
+                    tail -> finder.findTopInstruments(accountIndexes, tail),
+                    tail -> finder.findTopAccounts(accountIndexes, tail));
+        }
+
+        private Map<Instrument, InstrumentScenarios> listOverrides(RowPass pass) {
+            Map<Instrument, InstrumentScenarios> overrides = new LinkedHashMap<>();
+            for (int index = 0; index < instruments.getCount(); index++) {
+                if (pass.holdings.hasOpenPosition(index) && seriesIndex.isOverridden(index)) {
+                    try {
+                        overrides.put(instruments.getInstrument(index), pass.matrix.getScenarios(index));
+                    } catch (MissingDataException e) {
+                        // The missing inputs list it.
+                    }
+                }
+            }
+            return overrides;
+        }
     }
 }

@@ -1,6 +1,9 @@
 package io.ruthven.risk.report;
 
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The figures of an account, a desk or the firm, in the report's currency. Losses are positive.
@@ -12,9 +15,39 @@ public record RiskFigures(
         Amounts amounts,
         double valueAtRisk,
         double expectedShortfall,
-        double[] scenarioProfits,
+        Supplier<double[]> profitsSupplier,
         List<Contributor> topInstruments,
         List<Contributor> topAccounts) {
     /** A part's mean loss in the worst scenarios of the whole. Over all parts, these add up to the whole's shortfall. */
     public record Contributor(int id, String name, double expectedShortfall) {}
+
+    /** Returns figures without contributors, or null if {@code totals} lacks an input. */
+    public static @Nullable RiskFigures ofTotals(Totals totals, RiskSettings settings) {
+        return ofTotals(totals, settings, tail -> List.of(), tail -> List.of());
+    }
+
+    static @Nullable RiskFigures ofTotals(
+            Totals totals,
+            RiskSettings settings,
+            Function<LossTail, List<Contributor>> instrumentFinder,
+            Function<LossTail, List<Contributor>> accountFinder) {
+        Amounts amounts = totals.amounts();
+        if (amounts == null) {
+            return null;
+        }
+        LossTail tail = LossTail.forSettings(settings, totals.profits().length);
+        tail.selectWorst(totals.profits());
+        return new RiskFigures(
+                amounts,
+                tail.getValueAtRisk(),
+                tail.computeShortfall(totals.profits()),
+                totals::profits,
+                instrumentFinder.apply(tail),
+                accountFinder.apply(tail));
+    }
+
+    /** Returns the profit in each scenario, which the caller must not modify. An account's may be computed on each call. */
+    public double[] scenarioProfits() {
+        return profitsSupplier.get();
+    }
 }

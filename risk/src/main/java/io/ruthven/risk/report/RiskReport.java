@@ -1,5 +1,7 @@
 package io.ruthven.risk.report;
 
+import io.ruthven.risk.book.ListView;
+import java.util.LinkedHashMap;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.SourceStatistics;
@@ -46,11 +48,27 @@ public record RiskReport(
     public record DeskRisk(
             String desk, List<Account> accounts, @Nullable RiskFigures figures) {}
 
-    public record AccountRisk(Account account, @Nullable RiskFigures figures) {}
-
     /** The rows with the values {@code key}. {@code amounts} is null, and the losses are NaN, if one lacks an input. */
     public record GroupRisk(
-            Map<String, String> key, @Nullable Amounts amounts, double valueAtRisk, double expectedShortfall) {}
+            Map<String, String> key, @Nullable Amounts amounts, double valueAtRisk, double expectedShortfall) {
+        /** {@code names} are those of the labels of {@code group}. */
+        public static GroupRisk ofTotals(List<String> names, ScopeTotals group, RiskSettings settings, int scenarioCount) {
+            Map<String, String> key = new LinkedHashMap<>();
+            for (int index = 0; index < names.size(); index++) {
+                key.put(names.get(index), group.key().get(index).value());
+            }
+            RiskFigures figures = RiskFigures.ofTotals(Totals.addTotals(group.sliceTotals(), scenarioCount), settings);
+            return figures == null
+                    ? new GroupRisk(key, null, Double.NaN, Double.NaN)
+                    : new GroupRisk(key, figures.amounts(), figures.valueAtRisk(), figures.expectedShortfall());
+        }
+    }
+
+    /** Returns this report with the checksum and the sources of its cut, whose {@code CutDates} it was computed for. */
+    public RiskReport withCut(String checksum, List<SourceStatistics> cutSources) {
+        return new RiskReport(cutHeader, checksum, cutSources, marketDataChecksums, scenarioDates, splits, settings, currency,
+                overrides, retiredOverrides, missingInputs, firm, desks, accounts, groups, hasWholeAccounts);
+    }
 
     public boolean isComplete() {
         return missingInputs.isEmpty();
@@ -93,6 +111,6 @@ public record RiskReport(
     }
 
     public List<Account> listAccounts() {
-        return accounts.stream().map(AccountRisk::account).toList();
+        return new ListView<>(accounts.size(), index -> accounts.get(index).account());
     }
 }

@@ -1,91 +1,97 @@
 package io.ruthven.risk.report;
 
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.risk.book.InstrumentTable;
 import io.ruthven.risk.scenario.InstrumentScenarios;
 import io.ruthven.risk.scenario.InstrumentScenarios.Series;
 import io.ruthven.risk.scenario.MissingDataException;
 import io.ruthven.risk.scenario.ScenarioSet;
-import java.util.Arrays;
-import java.util.LinkedHashMap;
+import io.ruthven.risk.valuation.Prices;
+import io.ruthven.risk.valuation.UnitValues;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.Set;
 
-/** The profit of each instrument in each scenario, per unit of unscaled quantity, in the report's currency. */
+/**
+ * The profit of each instrument in each scenario, per unit of unscaled quantity, in the report's currency: a factor of the
+ * instrument times a series that instruments share. It depends on no row, so cuts with equal reference data share it. Immutable.
+ */
 final class ScenarioMatrix {
-    private final Portfolio portfolio;
-    private final CurrencyScenarios currencies;
-    private final int scenarioCount;
-    private final double[] factors;
-    /** One array per instrument, because C2 vectorizes a loop over several arrays only if all use the same index. */
-    private final double[][] changes;
+    /** The series of zeros, which an instrument has if it lacks an input. */
+    static final int ZERO_SERIES = 0;
 
-    private final double[] magnitudeBounds;
+    final InstrumentTable instruments;
+    final Prices prices;
+    final UnitValues unitValues;
+    final ScenarioSet scenarios;
+    final CurrencyScenarios currencies;
+    final int scenarioCount;
 
-    private final SortedMap<Integer, InstrumentScenarios> overridesByIndex = new ConcurrentSkipListMap<>();
+    // By instrument.
+    final double[] factors;
+    final int[] seriesIndexes;
+    private final boolean[] lacksRate;
 
-    /** Adds to {@code missing} every instrument that has an open position and no scenarios. */
+    /** By series. Each is an array, because C2 vectorizes a loop over several arrays only if all use the same index. */
+    final double[][] changes;
+
+    final double[] magnitudeBounds;
+
+    private final boolean hasAllRates;
+
     ScenarioMatrix(
-            Portfolio portfolio,
-            AccountValuation valuation,
-            ScenarioSet scenarios,
-            CurrencyScenarios currencies,
-            MissingInputs missing) {
-        this.portfolio = portfolio;
-        this.currencies = currencies;
+            InstrumentTable instruments, Prices prices, ScenarioSet scenarios, Set<String> constantRateCurrencies) {
+        this.instruments = instruments;
+        this.prices = prices;
+        this.scenarios = scenarios;
+        unitValues = new UnitValues(instruments.listInstruments(), prices);
+        currencies = new CurrencyScenarios(instruments, prices, scenarios, constantRateCurrencies);
         scenarioCount = scenarios.getDates().size();
-        factors = new double[portfolio.instruments.size()];
-        changes = new double[factors.length][];
-        magnitudeBounds = new double[factors.length];
-        Arrays.fill(changes, new double[scenarioCount]);
-        ParallelLoop.forEachIndex(factors.length, index -> {
-            if (!portfolio.hasOpenPosition[index]) {
-                return;
-            }
-            Instrument instrument = portfolio.instruments.get(index);
-            try {
-                setScenarios(
-                        index,
-                        scenarios.getScenarios(instrument, valuation.getMark(instrument)),
-                        valuation.getQuantityUnit(instrument).doubleValue());
-            } catch (MissingDataException e) {
-                missing.addMissingPrice(index, String.valueOf(e.getMessage()));
-            }
-        });
-    }
+        factors = new double[instruments.getCount()];
+        seriesIndexes = new int[factors.length];
+        lacksRate = new boolean[factors.length];
+        ParallelLoop.forEachIndex(factors.length, this::setFactor);
 
-    Map<Instrument, InstrumentScenarios> getOverrides() {
-        Map<Instrument, InstrumentScenarios> overrides = new LinkedHashMap<>();
-        overridesByIndex.forEach((index, scenarios) -> overrides.put(portfolio.instruments.get(index), scenarios));
-        return overrides;
-    }
-
-    double[] computeAccountProfits(int account) {
-        double[] profits = new double[scenarioCount];
-        int row = portfolio.firstRows[account];
-        int endRow = portfolio.firstRows[account + 1];
-        for (; row + 4 <= endRow; row += 4) {
-            addFourRows(profits, row);
-        }
-        for (; row < endRow; row++) {
-            addScaled(profits, getWeight(row), getChanges(row));
-        }
+        List<Series> series = new ArrayList<>();
+        series.add(new Series(new double[scenarioCount], 0));
+        scenarios.listSeries().forEach(known -> series.add(known != null ? known : series.get(ZERO_SERIES)));
         if (currencies.hasRateRisk()) {
-            currencies.addAccountProfits(account, profits);
+            addConvertedSeries(series);
         }
-        return profits;
+        changes = series.stream().map(Series::values).toArray(double[][]::new);
+        magnitudeBounds = series.stream().mapToDouble(Series::magnitudeBound).toArray();
+        boolean lacksAnyRate = false;
+        for (boolean flag : lacksRate) {
+            lacksAnyRate |= flag;
+        }
+        hasAllRates = !lacksAnyRate;
+    }
+
+    /** Returns whether an open position in {@code instrument} lacks a mark, a rate or a history. */
+    boolean lacksPositionInput(int instrument) {
+        return seriesIndexes[instrument] == ZERO_SERIES;
+    }
+
+    /** Returns whether cash in {@code instrument} lacks an exchange rate or its history. */
+    boolean lacksCashInput(int instrument) {
+        return !hasAllRates && lacksRate[instrument];
+    }
+
+    /** Throws {@link MissingDataException} if {@code instrument} has no usable history. */
+    InstrumentScenarios getScenarios(int instrument) {
+        return scenarios.getScenarios(instrument, prices.getMark(instruments.getInstrument(instrument)));
     }
 
     /** Offers the negated share of the expected shortfall of {@code tail} that is due to a holding of one instrument. */
     void offerContribution(
-            LowestValues negatedLosses, int instrument, double quantity, double exposedValue, LossTail tail) {
+            LowestValues negatedLosses, int instrument, double weight, int series, double exposedValue, LossTail tail) {
         Series rateReturns = exposedValue == 0 ? null : currencies.findRateReturns(instrument);
         double rateLoss = rateReturns == null ? 0 : exposedValue * tail.computeShortfall(rateReturns.values());
         // The bound rules out most holdings without reading their scenarios.
-        if (-(rateLoss + Math.abs(quantity) * magnitudeBounds[instrument]) < negatedLosses.getThreshold()) {
-            negatedLosses.offerValue(
-                    -(rateLoss + quantity * factors[instrument] * tail.computeShortfall(changes[instrument])),
-                    instrument);
+        if (-(rateLoss + Math.abs(weight) * magnitudeBounds[series]) < negatedLosses.getThreshold()) {
+            negatedLosses.offerValue(-(rateLoss + weight * tail.computeShortfall(changes[series])), instrument);
         }
     }
 
@@ -95,39 +101,34 @@ final class ScenarioMatrix {
         }
     }
 
-    private void setScenarios(int instrument, InstrumentScenarios scenarios, double quantityUnit) {
-        factors[instrument] = scenarios.factor() * quantityUnit;
-        Series rateReturns = currencies.findRateReturns(instrument);
-        Series series =
-                rateReturns == null ? scenarios.changes() : scenarios.changes().applyRateReturns(rateReturns);
-        changes[instrument] = series.values();
-        magnitudeBounds[instrument] = Math.abs(factors[instrument]) * series.magnitudeBound();
-        if (!scenarios.isDefault()) {
-            overridesByIndex.put(instrument, scenarios);
+    private void setFactor(int index) {
+        Instrument instrument = instruments.getInstrument(index);
+        lacksRate[index] = !prices.hasRate(instrument) || currencies.findMissingReason(index) != null;
+        if (!lacksRate[index] && prices.hasMark(instrument) && scenarios.hasSeries(index)) {
+            try {
+                factors[index] = getScenarios(index).factor()
+                        * prices.getQuantityUnit(instrument).doubleValue();
+                seriesIndexes[index] = 1 + scenarios.getSeriesIndex(index);
+            } catch (MissingDataException e) {
+                seriesIndexes[index] = ZERO_SERIES;
+            }
         }
     }
 
-    /** Loads and stores {@code profits} once for four rows, and keeps four streams of cache misses in flight. */
-    private void addFourRows(double[] profits, int row) {
-        double weight0 = getWeight(row);
-        double weight1 = getWeight(row + 1);
-        double weight2 = getWeight(row + 2);
-        double weight3 = getWeight(row + 3);
-        double[] changes0 = getChanges(row);
-        double[] changes1 = getChanges(row + 1);
-        double[] changes2 = getChanges(row + 2);
-        double[] changes3 = getChanges(row + 3);
-        for (int s = 0; s < profits.length; s++) {
-            profits[s] +=
-                    (weight0 * changes0[s] + weight1 * changes1[s]) + (weight2 * changes2[s] + weight3 * changes3[s]);
+    /** Gives the instruments whose exchange rate moves one series for each pair of a price series and a currency. */
+    private void addConvertedSeries(List<Series> series) {
+        Map<Long, Integer> indexesByPair = new HashMap<>();
+        long currencyCount = instruments.listCurrencies().size();
+        for (int instrument = 0; instrument < seriesIndexes.length; instrument++) {
+            Series rateReturns = currencies.findRateReturns(instrument);
+            int index = seriesIndexes[instrument];
+            if (rateReturns != null && index != ZERO_SERIES) {
+                seriesIndexes[instrument] = indexesByPair.computeIfAbsent(
+                        index * currencyCount + instruments.getCurrencyIndex(instrument), pair -> {
+                            series.add(series.get(index).applyRateReturns(rateReturns));
+                            return series.size() - 1;
+                        });
+            }
         }
-    }
-
-    private double getWeight(int row) {
-        return portfolio.quantities[row] * factors[portfolio.instrumentIndexes[row]];
-    }
-
-    private double[] getChanges(int row) {
-        return changes[portfolio.instrumentIndexes[row]];
     }
 }

@@ -1,5 +1,8 @@
 package io.ruthven.risk.scenario;
 
+import java.util.HashSet;
+import java.util.Locale;
+import java.util.stream.Stream;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Symbols;
 import io.ruthven.risk.scenario.InstrumentScenarios.Method;
@@ -21,8 +24,10 @@ import org.jspecify.annotations.Nullable;
 /** Finds the model and the column of market data for each instrument of one cut. Thread-safe. */
 final class ColumnResolver {
     private final MarketData marketData;
-    private final Map<String, List<Instrument>> instrumentsBySymbol;
-    private final Map<String, String> modelSymbolsIgnoringCase = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    private final Map<String, Integer> instrumentCountsBySymbol;
+
+    /** The symbols in the model file that no instrument has in the same spelling. */
+    private final Map<String, String> modelSymbolsByUpperCase = new HashMap<>();
     private final SplitHistory defaultSplits;
     private final Map<Integer, SplitHistory> splitsByInstrumentId = new HashMap<>();
 
@@ -32,7 +37,7 @@ final class ColumnResolver {
     /** The splits of the first split instrument that uses a column which is named after no instrument. */
     private final Map<Integer, SplitHistory> splitsByVendorColumn = new HashMap<>();
 
-    private final Set<String> symbolsIgnoringCase = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    private final Set<String> upperCaseSymbols;
 
     /** The splits of the retired instruments whose column is not known. */
     private final SplitHistory unattributedSplits =
@@ -44,16 +49,22 @@ final class ColumnResolver {
     ColumnResolver(
             MarketData marketData, List<Instrument> instruments, SplitHistory splits, RetiredInstruments retired) {
         this.marketData = marketData;
-        instrumentsBySymbol = instruments.stream().collect(Collectors.groupingBy(Instrument::symbol));
+        instrumentCountsBySymbol = new HashMap<>(2 * instruments.size());
+        instruments.forEach(instrument -> instrumentCountsBySymbol.merge(instrument.symbol(), 1, Integer::sum));
         defaultSplits = splits.isKnown() ? SplitHistory.EMPTY : SplitHistory.UNKNOWN;
         splits.groupByInstrumentId()
                 .forEach((id, entries) -> splitsByInstrumentId.put(id, new SplitHistory(true, entries)));
         splits.unlistedIds().forEach(id -> splitsByInstrumentId.put(id, SplitHistory.UNKNOWN));
-        marketData.models.bySymbol().keySet().forEach(symbol -> modelSymbolsIgnoringCase.put(symbol, symbol));
-        symbolsIgnoringCase.addAll(instrumentsBySymbol.keySet());
-        symbolsIgnoringCase.addAll(splits.retiredSymbols().values());
-        Set<Integer> undefinedIds =
-                new TreeSet<>(marketData.models.byInstrumentId().keySet());
+        marketData.models.bySymbol().keySet().stream()
+                .filter(symbol -> !instrumentCountsBySymbol.containsKey(symbol))
+                .forEach(symbol -> modelSymbolsByUpperCase.put(toUpperCase(symbol), symbol));
+        upperCaseSymbols = Stream.concat(
+                        instruments.stream().map(Instrument::symbol), splits.retiredSymbols().values().stream())
+                .parallel()
+                .map(ColumnResolver::toUpperCase)
+                .collect(Collectors.toConcurrentMap(symbol -> symbol, symbol -> true, (first, second) -> true))
+                .keySet();
+        Set<Integer> undefinedIds = new HashSet<>(marketData.models.byInstrumentId().keySet());
         for (Instrument instrument : instruments) {
             undefinedIds.remove(instrument.id());
             SplitHistory history = splitsByInstrumentId.get(instrument.id());
@@ -68,7 +79,7 @@ final class ColumnResolver {
         new TreeMap<>(splits.retiredSymbols()).forEach(this::attributeRetiredSplits);
         checkNamesRetired(
                 "IDs in " + marketData.files.model(),
-                undefinedIds,
+                new TreeSet<>(undefinedIds),
                 id -> splits.retiredSymbols().containsKey(id) || retired.containsId(id));
         checkSymbolsDefined(
                 marketData.files.model(), marketData.models.bySymbol().keySet(), retired);
@@ -84,7 +95,7 @@ final class ColumnResolver {
 
     /** Returns whether {@code name} is the symbol of a defined or retired instrument. */
     boolean isSymbol(String name) {
-        return symbolsIgnoringCase.contains(name);
+        return upperCaseSymbols.contains(toUpperCase(name));
     }
 
     /** Throws {@link MissingDataException} if {@code instrument} has no column, or an ambiguous one. */
@@ -117,7 +128,7 @@ final class ColumnResolver {
                 column,
                 model,
                 findSplits(instrument, column),
-                model.proxy().isEmpty() || symbolsIgnoringCase.contains(model.proxy())
+                model.proxy().isEmpty() || isSymbol(model.proxy())
                         ? SplitHistory.EMPTY
                         : unattributedSplits);
     }
@@ -126,7 +137,7 @@ final class ColumnResolver {
     private boolean attributeSplits(SplitHistory history, String columnName, InstrumentModel model) {
         OptionalInt ownColumn = columnName.isEmpty() ? OptionalInt.empty() : findColumn(marketData.prices, columnName);
         ownColumn.ifPresent(column -> splitsByPriceColumn.putIfAbsent(column, history));
-        OptionalInt vendorColumn = model.proxy().isEmpty() || symbolsIgnoringCase.contains(model.proxy())
+        OptionalInt vendorColumn = model.proxy().isEmpty() || isSymbol(model.proxy())
                 ? OptionalInt.empty()
                 : findColumn(marketData.prices, model.proxy());
         vendorColumn.ifPresent(column -> splitsByVendorColumn.putIfAbsent(column, history));
@@ -136,7 +147,7 @@ final class ColumnResolver {
     /** A retired instrument's column may still be a proxy. A symbol that is in use again belongs to the new instrument. */
     private void attributeRetiredSplits(int instrumentId, String symbol) {
         SplitHistory history = splitsByInstrumentId.getOrDefault(instrumentId, SplitHistory.EMPTY);
-        String freeSymbol = instrumentsBySymbol.containsKey(symbol) ? "" : symbol;
+        String freeSymbol = instrumentCountsBySymbol.containsKey(symbol) ? "" : symbol;
         InstrumentModel model = findModel(instrumentId, freeSymbol);
         if (!attributeSplits(history, freeSymbol, model) && model.proxy().isEmpty()) {
             unattributedSplits.entries().addAll(history.entries());
@@ -157,11 +168,11 @@ final class ColumnResolver {
     }
 
     private boolean hasSharedSymbol(Instrument instrument) {
-        return instrumentsBySymbol.getOrDefault(instrument.symbol(), List.of()).size() > 1;
+        return instrumentCountsBySymbol.getOrDefault(instrument.symbol(), 0) > 1;
     }
 
     private OptionalInt findColumn(DateTable table, String symbol) {
-        return table.findColumn(symbol, instrumentsBySymbol.keySet());
+        return table.findColumn(symbol, instrumentCountsBySymbol.keySet());
     }
 
     private InstrumentModel findModel(Instrument instrument) {
@@ -174,20 +185,28 @@ final class ColumnResolver {
             return byId;
         }
         Map<String, InstrumentModel> models = marketData.models.bySymbol();
+        InstrumentModel bySymbol = models.get(symbol);
+        return bySymbol != null
+                ? bySymbol
+                : models.getOrDefault(
+                        modelSymbolsByUpperCase.getOrDefault(toUpperCase(symbol), symbol), InstrumentModel.DEFAULT);
+    }
 
-        String spelling = modelSymbolsIgnoringCase.getOrDefault(symbol, symbol);
-        boolean usesOwnSpelling = models.containsKey(symbol) || instrumentsBySymbol.containsKey(spelling);
-        return models.getOrDefault(usesOwnSpelling ? symbol : spelling, InstrumentModel.DEFAULT);
+    private static String toUpperCase(String symbol) {
+        return symbol.toUpperCase(Locale.ROOT);
     }
 
     private void checkSymbolsDefined(@Nullable Path file, Collection<String> symbols, RetiredInstruments retired) {
         Map<String, List<String>> undefined = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         symbols.stream()
-                .filter(symbol -> !instrumentsBySymbol.containsKey(symbol))
+                .filter(symbol -> !instrumentCountsBySymbol.containsKey(symbol))
                 .forEach(symbol -> undefined
                         .computeIfAbsent(symbol, key -> new ArrayList<>())
                         .add(symbol));
-        for (String symbol : instrumentsBySymbol.keySet()) {
+        if (undefined.isEmpty()) {
+            return;
+        }
+        for (String symbol : instrumentCountsBySymbol.keySet()) {
             for (String spelling : undefined.getOrDefault(symbol, List.of())) {
                 if (!Symbols.isSameSymbol(symbol, spelling)) {
                     throw new MissingDataException("the symbol " + spelling + " in " + file + " differs from " + symbol
@@ -195,11 +214,11 @@ final class ColumnResolver {
                 }
             }
         }
-        instrumentsBySymbol.keySet().forEach(undefined::remove);
+        instrumentCountsBySymbol.keySet().forEach(undefined::remove);
         checkNamesRetired(
                 "symbols in " + file,
                 undefined.keySet(),
-                symbol -> symbolsIgnoringCase.contains(symbol) || retired.containsSymbol(symbol));
+                symbol -> isSymbol(symbol) || retired.containsSymbol(symbol));
     }
 
     private <T> void checkNamesRetired(String subject, Collection<T> undefinedNames, Predicate<T> isRetired) {

@@ -1,5 +1,7 @@
 package io.ruthven.risk.scenario;
 
+import io.ruthven.protocol.cut.CutHeader;
+import java.util.List;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.cut.Cut;
 import java.time.LocalDate;
@@ -14,12 +16,13 @@ public record CutDates(LocalDate utcDate, NavigableSet<LocalDate> openDates) {
     private static final int MAX_DAYS_BETWEEN_TRADE_DATES = 5;
 
     public static CutDates of(Cut cut) {
+        return of(cut.getHeader(), cut.decodeSources());
+    }
+
+    public static CutDates of(CutHeader header, List<SourceStatistics> sources) {
         return new CutDates(
-                LocalDate.ofEpochDay(
-                        TimeUnit.MICROSECONDS.toDays(cut.getHeader().timestampMicros())),
-                cut.decodeSources().stream()
-                        .map(SourceStatistics::tradeDate)
-                        .collect(Collectors.toCollection(TreeSet::new)));
+                LocalDate.ofEpochDay(TimeUnit.MICROSECONDS.toDays(header.timestampMicros())),
+                sources.stream().map(SourceStatistics::tradeDate).collect(Collectors.toCollection(TreeSet::new)));
     }
 
     /**

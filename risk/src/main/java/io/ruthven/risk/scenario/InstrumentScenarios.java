@@ -31,8 +31,4 @@ public record InstrumentScenarios(Method method, String proxy, double factor, Se
         /** Profits from the desk's own pricer. */
         SUPPLIED
     }
-
-    public boolean isDefault() {
-        return method == Method.RELATIVE && proxy.isEmpty();
-    }
 }

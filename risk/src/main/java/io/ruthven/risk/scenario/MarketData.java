@@ -1,7 +1,7 @@
 package io.ruthven.risk.scenario;
 
+import java.util.Objects;
 import io.ruthven.risk.scenario.InstrumentScenarios.Method;
-import io.ruthven.risk.scenario.InstrumentScenarios.Series;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -11,7 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +37,6 @@ public final class MarketData {
 
     private final Map<String, String> checksums = new LinkedHashMap<>();
 
-    private ScenarioDates cachedDates;
-    private Map<SeriesKey, Series> cachedSeries = new ConcurrentHashMap<>();
-
     public MarketData(MarketDataFiles files) throws IOException {
         this(files, LocalDate.MAX);
     }
@@ -52,7 +49,7 @@ public final class MarketData {
                 "prices",
                 files.prices(),
                 file -> new DateTable(file, files.options(), date -> !date.isAfter(lastDate), maxDateCount));
-        cachedDates = selectAllDates(lastDate);
+        requireWindow(lastDate);
         Path modelFile = files.model();
         models = modelFile == null
                 ? InstrumentModel.Table.EMPTY
@@ -72,28 +69,31 @@ public final class MarketData {
         return Collections.unmodifiableMap(checksums);
     }
 
-    /**
-     * Skips the holidays: rows without a value in any of {@code heldColumns}. If too few rows remain, the histories are
-     * too short rather than closed, and no row is skipped, so that each instrument reports its first missing price.
-     */
-    ScenarioDates selectDates(int[] heldColumns, LocalDate lastDate) {
-        List<LocalDate> tradingDates = listDates(lastDate).stream()
-                .filter(date -> Arrays.stream(heldColumns).anyMatch(column -> prices.hasValue(column, date)))
-                .toList();
-        ScenarioDates dates = ScenarioDates.selectSteps(tradingDates, files.window());
-        return dates.getScenarioCount() == files.window() ? dates : selectAllDates(lastDate);
+    /** Returns, by the name of its option, each parameter that decides what the files mean. */
+    public Map<String, String> describeParameters() {
+        LocalDate adjusted = files.adjustedThrough();
+        return Map.of(
+                "--adjusted-through",
+                MarketDataFiles.UNADJUSTED.equals(adjusted)
+                        ? "none"
+                        : MarketDataFiles.LAST_ROW.equals(adjusted) ? "last-row" : Objects.toString(adjusted, ""),
+                "--decimal-separator",
+                String.valueOf(files.options().decimalSeparator()),
+                "--date-order",
+                String.valueOf(files.options().dateOrder()));
     }
 
-    /** Consecutive cuts almost always have the same holidays, so only the series of the latest dates are kept. */
-    synchronized Map<SeriesKey, Series> getSeriesCache(ScenarioDates dates) {
-        if (!dates.equals(cachedDates)) {
-            cachedDates = dates;
-            cachedSeries = new ConcurrentHashMap<>();
-        }
-        return cachedSeries;
+    /** Throws {@link MissingDataException} if the rows up to {@code lastDate} yield fewer scenarios than the window. */
+    ScenarioCalendar createCalendar(int[] heldColumns, LocalDate lastDate) {
+        requireWindow(lastDate);
+        List<LocalDate> dates = listDates(lastDate);
+        Set<LocalDate> holidays = dates.stream()
+                .filter(date -> Arrays.stream(heldColumns).noneMatch(column -> prices.hasValue(column, date)))
+                .collect(Collectors.toSet());
+        return new ScenarioCalendar(dates, holidays, files.window());
     }
 
-    private ScenarioDates selectAllDates(LocalDate lastDate) {
+    private void requireWindow(LocalDate lastDate) {
         List<LocalDate> dates = listDates(lastDate);
         if (dates.size() <= files.window()) {
             throw prices.createError("the price history has " + dates.size() + " dates, but a window of "
@@ -109,7 +109,6 @@ public final class MarketData {
                             + files.window() + ", because of these gaps",
                     ScenarioDates.describeGaps(dates));
         }
-        return steps;
     }
 
     private List<LocalDate> listDates(LocalDate lastDate) {

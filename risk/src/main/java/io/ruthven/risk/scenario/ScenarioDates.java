@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** Scenario s is the change from {@code startDates[s]} to {@code endDates[s]}. Both lists ascend. */
-record ScenarioDates(List<LocalDate> startDates, List<LocalDate> endDates) {
+public record ScenarioDates(List<LocalDate> startDates, List<LocalDate> endDates) {
     /** Above the longest regular closure of an exchange, the 10 to 12 days of the Lunar New Year. */
     private static final int MAX_STEP_DAYS = 13;
 
@@ -39,7 +39,7 @@ record ScenarioDates(List<LocalDate> startDates, List<LocalDate> endDates) {
         return endDates.get(endDates.size() - 1);
     }
 
-    int getScenarioCount() {
+    public int getScenarioCount() {
         return endDates.size();
     }
 

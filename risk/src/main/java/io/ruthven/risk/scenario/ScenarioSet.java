@@ -8,11 +8,9 @@ import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +20,7 @@ public final class ScenarioSet {
     private static final double MAX_UNEXPLAINED_MOVE = 0.2;
 
     private final MarketData marketData;
-    private final ColumnResolver resolver;
+    private final SeriesIndex index;
     private final CutDates cutDates;
     private final boolean areLaterSplitsKnown;
 
@@ -31,19 +29,15 @@ public final class ScenarioSet {
 
     private final @Nullable LocalDate adjustedThrough;
     private final ScenarioDates dates;
-    private final Map<SeriesKey, Series> seriesCache;
 
-    /**
-     * Throws {@link MissingDataException} if an override names none of {@code instruments}.
-     */
-    public ScenarioSet(
-            MarketData marketData,
-            List<Instrument> instruments,
-            IntPredicate isHeldByIndex,
-            SplitHistory splits,
-            RetiredInstruments retired,
-            CutDates cutDates) {
-        this.marketData = marketData;
+    /** By the index of a key. It is null if the market data is unusable. */
+    private final @Nullable Series[] series;
+
+    public ScenarioSet(SeriesIndex index, CutDates cutDates, ScenarioDates dates) {
+        SplitHistory splits = index.splits;
+        this.index = index;
+        this.dates = dates;
+        marketData = index.marketData;
         this.cutDates = cutDates;
         areLaterSplitsKnown = splits.hasLaterSplits();
         boolean hasCurrentMarks =
@@ -52,21 +46,7 @@ public final class ScenarioSet {
         adjustedThrough = MarketDataFiles.LAST_ROW.equals(marketData.files.adjustedThrough())
                 ? marketData.prices.getLastFileDate()
                 : marketData.files.adjustedThrough();
-        resolver = new ColumnResolver(marketData, instruments, splits, retired);
-        int[] heldColumns = IntStream.range(0, instruments.size())
-                .parallel()
-                .filter(isHeldByIndex)
-                .mapToObj(instruments::get)
-                .flatMap(instrument -> findPriceSeries(instrument).stream())
-                .mapToInt(SeriesKey::columnIndex)
-                .toArray();
-        dates = marketData.selectDates(heldColumns, cutDates.findLastPriceDate());
-        seriesCache = marketData.getSeriesCache(dates);
-    }
-
-    /** Returns the IDs and symbols in the market data whose instruments are retired. */
-    public List<String> getRetiredOverrides() {
-        return resolver.getRetiredOverrides();
+        series = index.keys.parallelStream().map(this::findSeries).toArray(Series[]::new);
     }
 
     /** Returns the date on which each scenario ends, in ascending order. */
@@ -74,14 +54,19 @@ public final class ScenarioSet {
         return dates.endDates();
     }
 
-    /** Returns the scenarios of {@code instrument}, or throws {@link MissingDataException}. */
-    public InstrumentScenarios getScenarios(Instrument instrument, BigDecimal mark) {
-        SeriesKey key = resolver.resolveSeries(instrument);
+    /** Returns the scenarios of the instrument at {@code instrumentIndex}, or throws {@link MissingDataException}. */
+    public InstrumentScenarios getScenarios(int instrumentIndex, BigDecimal mark) {
+        Instrument instrument = index.instruments.get(instrumentIndex);
+        int keyIndex = index.keyIndexes[instrumentIndex];
+        // Repeating a step that has failed throws its cause, which is too large to keep for every instrument.
+        SeriesKey key =
+                keyIndex == SeriesIndex.UNRESOLVED ? index.resolver.resolveSeries(instrument) : index.keys.get(keyIndex);
         if (key.method() == Method.RELATIVE && mark.signum() < 0) {
             throw new MissingDataException(
                     "mark " + mark.toPlainString() + " is negative and needs price_change absolute in --model");
         }
-        Series series = seriesCache.computeIfAbsent(key, this::computeSeries);
+        Series known = series[keyIndex];
+        Series changes = known != null ? known : computeSeries(key);
 
         if (key.method() != Method.SUPPLIED) {
             requireNoUnknownSplit(key, instrument, mark.doubleValue());
@@ -92,7 +77,7 @@ public final class ScenarioSet {
             case SUPPLIED -> BigDecimal.ONE;
         };
         return new InstrumentScenarios(
-                key.method(), key.method() == Method.SUPPLIED ? "" : key.model().proxy(), factor.doubleValue(), series);
+                key.method(), key.method() == Method.SUPPLIED ? "" : key.model().proxy(), factor.doubleValue(), changes);
     }
 
     /**
@@ -112,13 +97,28 @@ public final class ScenarioSet {
         return new Series(ExchangeRateHistory.computeReturns(marketData.prices, dates, from, to));
     }
 
-    /** If there is none, {@link #getScenarios} states the cause. */
-    private Optional<SeriesKey> findPriceSeries(Instrument instrument) {
+    private @Nullable Series findSeries(SeriesKey key) {
         try {
-            return Optional.of(resolver.resolveSeries(instrument)).filter(key -> key.method() != Method.SUPPLIED);
+            return computeSeries(key);
         } catch (MissingDataException e) {
-            return Optional.empty();
+            return null;
         }
+    }
+
+    /** Returns the distinct series; null for one whose market data is unusable. */
+    public List<@Nullable Series> listSeries() {
+        return Arrays.asList(series);
+    }
+
+    /** Returns false only if {@link #getScenarios} fails for any mark. */
+    public boolean hasSeries(int instrumentIndex) {
+        int keyIndex = index.keyIndexes[instrumentIndex];
+        return keyIndex != SeriesIndex.UNRESOLVED && series[keyIndex] != null;
+    }
+
+    /** Returns the index of the series of an instrument for which {@link #getScenarios} succeeds. */
+    public int getSeriesIndex(int instrumentIndex) {
+        return index.keyIndexes[instrumentIndex];
     }
 
     /** The prices may reflect a split that followed the cut. A cluster lists only those that are booked. */
