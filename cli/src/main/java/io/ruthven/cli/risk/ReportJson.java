@@ -12,7 +12,7 @@ import io.ruthven.risk.report.MissingInput;
 import io.ruthven.risk.report.RiskFigures;
 import io.ruthven.risk.report.RiskFigures.Contributor;
 import io.ruthven.risk.report.RiskReport;
-import io.ruthven.risk.report.RiskReport.AccountRisk;
+import io.ruthven.risk.report.AccountRisk;
 import io.ruthven.risk.report.RiskReport.DeskRisk;
 import io.ruthven.risk.report.RiskReport.GroupRisk;
 import java.time.LocalDate;

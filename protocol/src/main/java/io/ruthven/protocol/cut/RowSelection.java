@@ -17,6 +17,8 @@ public final class RowSelection {
     private final BitSet excludedAccounts = new BitSet();
     private final BitSet excludedInstruments = new BitSet();
 
+    private final Set<String> unusedConditions = new TreeSet<>();
+
     private RowSelection() {}
 
     /**
@@ -58,6 +60,11 @@ public final class RowSelection {
         return excludedAccounts.isEmpty() && excludedInstruments.isEmpty();
     }
 
+    /** Returns the conditions that no account of the slices meets. There are none if the cut has all slices. */
+    public Set<String> listUnusedConditions() {
+        return Set.copyOf(unusedConditions);
+    }
+
     private void excludeOtherValues(CutContents cut, Dimension dimension, Set<String> values) {
         boolean isOfAccounts = dimension.owner() == AttributeOwner.ACCOUNT;
         Set<String> unusedValues = createValueSet();
@@ -77,6 +84,7 @@ public final class RowSelection {
                     "no " + dimension.owner().getLabel() + " of cut " + cut.getPosition() + " has the "
                             + dimension.name() + " '" + unusedValues.iterator().next() + "'");
         }
+        unusedValues.forEach(value -> unusedConditions.add("the " + dimension.name() + " '" + value + "'"));
     }
 
     private static Set<String> createValueSet() {

@@ -1,5 +1,6 @@
 package io.ruthven.risk.book;
 
+import java.util.Collections;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.cut.CutContents;
@@ -49,6 +50,11 @@ public final class InstrumentTable {
     /** Throws {@link io.ruthven.protocol.MalformedDataException} if no instrument has {@code id}. */
     public int getIndex(int id) {
         return idIndex.getIndex(id);
+    }
+
+    public @Nullable Instrument findInstrument(int id) {
+        int index = Collections.binarySearch(new ListView<>(getCount(), rank -> instruments.get(rank).id()), id);
+        return index < 0 ? null : instruments.get(index);
     }
 
     /** Returns the currencies of all instruments in ascending order. */

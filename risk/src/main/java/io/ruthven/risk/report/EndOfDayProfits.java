@@ -1,5 +1,13 @@
 package io.ruthven.risk.report;
 
+import io.ruthven.protocol.cut.RowCursor;
+import io.ruthven.protocol.number.Int128;
+import io.ruthven.risk.book.InstrumentTable;
+import io.ruthven.risk.book.TableCache;
+import io.ruthven.risk.valuation.Prices;
+import io.ruthven.risk.valuation.RowSums;
+import io.ruthven.risk.valuation.UnitValues;
+import java.util.TreeMap;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.Cut;
@@ -26,31 +34,46 @@ import org.jspecify.annotations.Nullable;
 public final class EndOfDayProfits {
     private final long position;
     private final LocalDate tradeDate;
-    private final AccountValuation valuation;
-    private final Map<Integer, Instrument> instrumentsById = new HashMap<>();
+    private final Prices prices;
+    private final InstrumentTable instruments;
     private final Map<Integer, BigDecimal> profitsByAccountId = new HashMap<>();
     private final Map<Integer, BigDecimal> openingProfitsByAccountId = new HashMap<>();
     private final Set<Integer> unvaluedAccountIds = new HashSet<>();
     private final Set<MissingInput> missingInputs;
 
-    /** Values {@code view}, the trade-date view of the end of day of {@code tradeDate}. */
+    /** Values {@code view}, the trade-date view of some slices at the end of day of {@code tradeDate}. */
     public EndOfDayProfits(Cut view, LocalDate tradeDate, String currency) {
         this.tradeDate = tradeDate;
         position = view.getPosition();
-        Portfolio portfolio = Portfolio.decodeCut(view);
-        portfolio.instruments.forEach(instrument -> instrumentsById.put(instrument.id(), instrument));
-        MissingInputs missing = new MissingInputs(portfolio);
-        valuation = new AccountValuation(view, portfolio, currency, SplitHistory.EMPTY, missing);
-        missingInputs = new LinkedHashSet<>(missing.listInputs());
-        for (int account = 0; account < portfolio.accounts.size(); account++) {
-            int accountId = portfolio.accounts.get(account).id();
-            if (missing.affectsAccount(account)) {
-                unvaluedAccountIds.add(accountId);
-            } else {
-                profitsByAccountId.put(
-                        accountId, valuation.valueAccount(account).profit());
+        instruments = new TableCache().getInstruments(view);
+        prices = new Prices(TableCache.decodeMarks(view), view.decodeExchangeRates(), currency);
+        RowSums sums = new RowSums(new UnitValues(instruments.listInstruments(), prices));
+        MissingInputs causes = new MissingInputs(view.getHeader(), prices, SplitHistory.EMPTY);
+        Map<Integer, MissingInput> missingById = new TreeMap<>();
+        for (int slice = view.getSlices().first(); slice <= view.getSlices().last(); slice++) {
+            RowCursor rows = view.openSliceCursor(slice);
+            for (boolean hasRow = rows.advance(); hasRow; sums.clear()) {
+                int accountId = rows.getAccountId();
+                for (; hasRow && rows.getAccountId() == accountId; hasRow = rows.advance()) {
+                    addRow(rows, sums, causes, missingById);
+                }
+                profitsByAccountId.put(accountId, sums.computeProfit());
             }
         }
+        missingInputs = new LinkedHashSet<>(missingById.values());
+    }
+
+    private void addRow(RowCursor rows, RowSums sums, MissingInputs causes, Map<Integer, MissingInput> missingById) {
+        int index = instruments.getIndex(rows.getInstrumentId());
+        Instrument instrument = instruments.getInstrument(index);
+        Int128 cash = rows.getCash();
+        boolean isOpen = rows.getQuantity() != 0;
+        String cause = isOpen || !cash.equals(Int128.ZERO) ? causes.findValuationCause(instrument, isOpen) : null;
+        if (cause != null) {
+            unvaluedAccountIds.add(rows.getAccountId());
+            missingById.putIfAbsent(instrument.id(), new MissingInput(instrument, cause));
+        }
+        sums.addRow(index, rows.getQuantity(), cash.high(), cash.low());
     }
 
     public long getPosition() {
@@ -58,7 +81,7 @@ public final class EndOfDayProfits {
     }
 
     public String getCurrency() {
-        return valuation.getCurrency();
+        return prices.getCurrency();
     }
 
     public Collection<MissingInput> getMissingInputs() {
@@ -77,11 +100,11 @@ public final class EndOfDayProfits {
             LocalDate unitsDate,
             List<SplitHistory.Entry> splits) {
         Instrument instrument =
-                currentDefinition != null ? currentDefinition : instrumentsById.get(change.instrumentId());
+                currentDefinition != null ? currentDefinition : instruments.findInstrument(change.instrumentId());
         if (instrument == null) {
             throw new MissingDataException("an opening position names the unknown instrument " + change.instrumentId());
         }
-        if (!valuation.hasRate(instrument) || (change.quantity().signum() != 0 && !valuation.hasMark(instrument))) {
+        if (!prices.hasRate(instrument) || (change.quantity().signum() != 0 && !prices.hasMark(instrument))) {
             unvaluedAccountIds.add(change.accountId());
             missingInputs.add(new MissingInput(
                     instrument,
@@ -89,7 +112,7 @@ public final class EndOfDayProfits {
             return;
         }
         BigDecimal value =
-                change.quantity().multiply(valuation.getMark(instrument)).multiply(instrument.multiplier());
+                change.quantity().multiply(prices.getMark(instrument)).multiply(instrument.multiplier());
         BigDecimal divisor = BigDecimal.ONE;
         for (SplitHistory.Entry split : splits) {
             boolean isMarkInOldUnits = split.exDate().isAfter(tradeDate);
@@ -103,7 +126,7 @@ public final class EndOfDayProfits {
                 .stripTrailingZeros();
         openingProfitsByAccountId.merge(
                 change.accountId(),
-                converted.add(change.cash()).multiply(valuation.getRate(instrument)),
+                converted.add(change.cash()).multiply(prices.getRate(instrument)),
                 BigDecimal::add);
     }
 

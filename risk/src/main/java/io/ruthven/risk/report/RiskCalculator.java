@@ -106,7 +106,8 @@ public final class RiskCalculator {
             boolean keepsAccountVectors) {
         Run run = new Run(cut, checksum, sources, splits);
         boolean retainsRows = keepsAccountVectors || !settings.groupNames().isEmpty();
-        return run.describeSlices(run.evaluateRows(run.selectDefaultBasis(), retainsRows));
+        Basis basis = run.selectDefaultBasis();
+        return run.describeSlices(run.evaluateRows(basis, retainsRows), basis.dates);
     }
 
     /** Makes the next report do the work of new marks, as a benchmark with constant marks requires. */
@@ -214,7 +215,7 @@ public final class RiskCalculator {
             return createReport(pass, listOverrides(pass), figures[0], deskRisks, groups);
         }
 
-        SliceReport describeSlices(RowPass pass) {
+        SliceReport describeSlices(RowPass pass, ScenarioDates dates) {
             List<RowPass.Desk> desks = pass.listDesks();
             Map<String, List<Account>> accountsByDesk = new LinkedHashMap<>();
             desks.forEach(desk -> accountsByDesk.put(desk.getName(), listAccounts(desk)));
@@ -231,6 +232,7 @@ public final class RiskCalculator {
                     marketData.describeParameters(),
                     pass.holdings.listCurrencies(),
                     Prices.selectCurrency(Set.of(), rates),
+                    dates,
                     createCalendar(pass.holdings),
                     selection.rows.listUnusedConditions(),
                     desks.stream().map(RowPass.Desk::totals).toList(),

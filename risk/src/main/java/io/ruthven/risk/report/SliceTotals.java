@@ -1,5 +1,6 @@
 package io.ruthven.risk.report;
 
+import io.ruthven.risk.scenario.ScenarioDates;
 import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.risk.scenario.ScenarioCalendar;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Set;
  * @param rowCount that of {@code slices}, before any condition
  * @param parameters by name, the inputs that a {@link RiskReport} does not state
  * @param fallbackCurrency the report's currency unless the book has exactly one, or one is stated
+ * @param calendar that of the instruments that these slices hold
  * @param unusedConditions those on accounts that no account of these slices meets
  * @param desks in key order, including the one with an empty name
  * @param groupNames the normalized name of each label of a group's key
@@ -24,6 +26,7 @@ public record SliceTotals(
         Map<String, String> parameters,
         Set<String> heldCurrencies,
         String fallbackCurrency,
+        ScenarioDates scenarioDates,
         ScenarioCalendar calendar,
         Set<String> unusedConditions,
         List<ScopeTotals> desks,

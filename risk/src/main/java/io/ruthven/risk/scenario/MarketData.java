@@ -78,9 +78,10 @@ public final class MarketData {
                         ? "none"
                         : MarketDataFiles.LAST_ROW.equals(adjusted) ? "last-row" : Objects.toString(adjusted, ""),
                 "--decimal-separator",
-                String.valueOf(files.options().decimalSeparator()),
+                Objects.toString(files.options().decimalSeparator(), ""),
                 "--date-order",
-                String.valueOf(files.options().dateOrder()));
+                Objects.toString(files.options().dateOrder(), ""),
+ "--mapping", files.options().mapping().rules().toString());
     }
 
     /** Throws {@link MissingDataException} if the rows up to {@code lastDate} yield fewer scenarios than the window. */

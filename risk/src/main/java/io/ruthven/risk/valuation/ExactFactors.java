@@ -128,6 +128,19 @@ public final class ExactFactors {
             return spilled.signum() == 0 ? compact : compact.add(spilled);
         }
 
+        /** Writes two words, and returns whether they are the whole value. */
+        boolean storeWords(long[] words, int offset) {
+            words[offset] = high;
+            words[offset + 1] = low;
+            return spilled.signum() == 0;
+        }
+
+        void loadWords(long[] words, int offset) {
+            high = words[offset];
+            low = words[offset + 1];
+            spilled = BigDecimal.ZERO;
+        }
+
         private void addCompact(long addendHigh, long addendLow) {
             long sumLow = low + addendLow;
             long carry = ((low & addendLow) | ((low | addendLow) & ~sumLow)) >>> 63;

@@ -4,6 +4,8 @@ import java.math.BigDecimal;
 
 /** The exact profit and exposure of a set of rows, which can change. Instruments are indexes of the {@link UnitValues}. */
 public final class RowSums {
+    static final int WORD_COUNT = 6;
+
     private final ExactFactors quantityValues;
     private final ExactFactors.Sum cash;
 
@@ -63,6 +65,19 @@ public final class RowSums {
 
     public double estimateNegativeExposure() {
         return exposuresBySign[1].estimateSum();
+    }
+
+    /** Writes {@link #WORD_COUNT} words, and returns whether they are the whole value. */
+    boolean storeWords(long[] words, int offset) {
+        return cash.storeWords(words, offset)
+                && exposuresBySign[0].storeWords(words, offset + 2)
+                && exposuresBySign[1].storeWords(words, offset + 4);
+    }
+
+    void loadWords(long[] words, int offset) {
+        cash.loadWords(words, offset);
+        exposuresBySign[0].loadWords(words, offset + 2);
+        exposuresBySign[1].loadWords(words, offset + 4);
     }
 
     private ExactFactors.Sum selectExposure(int instrument, long quantity) {

@@ -89,7 +89,8 @@ class RiskCalculatorTest {
         double[] profits =
                 IntStream.rangeClosed(1, 1000).mapToDouble(loss -> -loss).toArray();
         LossTail.Size size = LossTail.Size.of(1000, new BigDecimal("0.9"));
-        LossTail tail = new LossTail(profits, size, size);
+        LossTail tail = new LossTail(size, size);
+        tail.selectWorst(profits);
         assertThat(tail.getValueAtRisk()).isEqualTo(900);
         assertThat(tail.computeShortfall(profits)).isEqualTo(950.5);
     }
