@@ -95,7 +95,7 @@ public final class JsonObject {
     }
 
     /** Equals {@code stripTrailingZeros().toPlainString()}, which would divide once per zero. */
-    private static String formatDecimal(BigDecimal decimal) {
+    public static String formatDecimal(BigDecimal decimal) {
         String text = decimal.toPlainString();
         if (decimal.scale() <= 0) {
             return text;

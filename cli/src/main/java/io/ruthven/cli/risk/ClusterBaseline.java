@@ -29,7 +29,7 @@ final class ClusterBaseline {
         try {
             BaselineTracker current = tracker;
             if (current == null || !current.matchesCut(cut, currency)) {
-                try (Cut endOfDayCut = cuts.getCut(position).join()) {
+                try (Cut endOfDayCut = getEndOfDayCut(cut, position)) {
                     current = BaselineTracker.fetchView(client, endOfDayCut, currency);
                 }
                 tracker = current;
@@ -39,5 +39,15 @@ final class ClusterBaseline {
         } catch (MissingDataException | CompletionException e) {
             return EndOfDayBaseline.ofUnavailable(ErrorReporter.describeFailure(e));
         }
+    }
+
+    private Cut getEndOfDayCut(Cut cut, long position) {
+        Cut endOfDayCut = (cut.hasAllSlices() ? cuts.getCut(position) : cuts.getCut(position, cut.getSlices())).join();
+        if (!cut.hasAllSlices() && endOfDayCut.getSliceCount() != cut.getSliceCount()) {
+            endOfDayCut.close();
+            throw new MissingDataException("the end-of-day cut " + position + " has " + endOfDayCut.getSliceCount()
+                    + " slices, but cut " + cut.getPosition() + " has " + cut.getSliceCount());
+        }
+        return endOfDayCut;
     }
 }

@@ -3,36 +3,59 @@ package io.ruthven.cli.risk;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.changes.LiveBook;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutRoot;
+import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.protocol.wire.RequestFailedException;
+import java.time.Instant;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The cuts of one {@code risk watch}. With {@code followsChanges}, all but the first are rendered from a live book. */
+/** The cuts of one {@code risk watch}. With {@code followsChanges}, all but the first come from a live book, with a snapshot. */
 final class PeriodicCuts implements CutSupplier, AutoCloseable {
     private final RuthvenClient client;
     private final String marksVersion;
     private final boolean followsChanges;
+    private final @Nullable SliceRange slices;
 
     private @Nullable LiveBook book;
+    private boolean hasSnapshots;
 
-    PeriodicCuts(RuthvenClient client, String marksVersion, boolean followsChanges) {
+    /** {@code slices} is null for all. */
+    PeriodicCuts(RuthvenClient client, String marksVersion, boolean followsChanges, @Nullable SliceRange slices) {
         this.client = client;
         this.marksVersion = marksVersion;
         this.followsChanges = followsChanges;
+        this.slices = slices;
     }
 
     @Override
     public Cut takeCut() {
-        return requestCut("risk-").join();
+        return requestCut("risk-" + UUID.randomUUID(), false).cut().join();
     }
 
-    synchronized CompletableFuture<Cut> requestCut(String requestIdPrefix) {
-        String requestId = requestIdPrefix + UUID.randomUUID();
+    @Override
+    public PendingCut requestCut() {
+        return requestCut("risk-" + UUID.randomUUID(), true);
+    }
+
+    /** Requests the cut that all workers with this marks version and {@code startTime} get. */
+    PendingCut requestSharedCut(Instant startTime) {
+        return requestCut(
+                "risk-" + startTime.toEpochMilli() + "-" + Integer.toHexString(marksVersion.hashCode()), true);
+    }
+
+    synchronized PendingCut requestCut(String requestId, boolean needsSnapshot) {
         discardFailedBook();
-        return book != null
-                ? book.createCut(requestId, marksVersion)
-                : client.getCutClient().createCut(requestId, marksVersion).thenApplyAsync(this::startBook);
+        if (book != null) {
+            return new PendingCut(
+                    needsSnapshot && hasSnapshots ? book.createSnapshot(requestId, marksVersion) : null,
+                    book.createCut(requestId, marksVersion));
+        }
+        CompletableFuture<Cut> download = slices == null
+                ? client.getCutClient().createCut(requestId, marksVersion)
+                : client.getCutClient().createCut(requestId, marksVersion, slices);
+        return new PendingCut(null, download.thenApplyAsync(this::startBook));
     }
 
     @Override
@@ -62,6 +85,7 @@ final class PeriodicCuts implements CutSupplier, AutoCloseable {
         if (followsChanges && book == null) {
             try {
                 book = client.getHistoryClient().startLiveBook(cut);
+                hasSnapshots = cut.getFormatVersion() == CutRoot.FORMAT_VERSION;
             } catch (RequestFailedException e) {
                 // The cut is valid. The next one is downloaded too, and starts the book.
             }

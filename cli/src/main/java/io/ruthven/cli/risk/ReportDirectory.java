@@ -1,17 +1,24 @@
 package io.ruthven.cli.risk;
 
+import io.ruthven.cli.framework.ErrorReporter;
+import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.risk.report.RiskReport;
 import io.ruthven.risk.scenario.SplitHistory;
 import java.io.IOException;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,17 +35,98 @@ public record ReportDirectory(Path path, long keptRunCount) {
     private static final DateTimeFormatter FILE_TIME =
             DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
     private static final Pattern REPORT_NAME = Pattern.compile("report-\\d{8}T\\d{6}\\.\\d{3}Z\\.json");
+    private static final Pattern RUN_NAME = Pattern.compile("slices-(\\d{8}T\\d{6}\\.\\d{3}Z)");
+    private static final String VECTORS_PREFIX = "vectors-";
+    private static final Pattern VECTORS_NAME =
+            Pattern.compile(VECTORS_PREFIX + "(\\d+-\\d+)\\" + VectorFiles.EXTENSION);
     private static final Pattern CUT_NAME = Pattern.compile("cut-\\d+\\.cut");
 
     Path getReportFile(Instant startTime) {
         return path.resolve("report-" + FILE_TIME.format(startTime) + ".json");
     }
 
+    Path getVectorsFile(Instant startTime, SliceRange slices) {
+        return getRunDirectory(startTime).resolve(VECTORS_PREFIX + slices + VectorFiles.EXTENSION);
+    }
+
+    Path getAccountsFile(Instant startTime, SliceRange slices) {
+        return getRunDirectory(startTime).resolve("accounts-" + slices + ".csv");
+    }
+
+    List<Path> listVectorsFiles(Instant startTime) throws IOException {
+        return VectorFiles.listFiles(List.of(getRunDirectory(startTime)));
+    }
+
+    /** Returns whether the names of a run's files of vectors cover all slices. */
+    boolean hasAllSlices(Instant startTime, int sliceCount) throws IOException {
+        BitSet covered = new BitSet();
+        for (Path file : listVectorsFiles(startTime)) {
+            Matcher name = VECTORS_NAME.matcher(String.valueOf(file.getFileName()));
+            if (name.matches()) {
+                SliceRange slices = SliceRange.parse(name.group(1));
+                covered.set(slices.first(), slices.last() + 1);
+            }
+        }
+        return covered.nextClearBit(0) >= sliceCount;
+    }
+
+    /** Deletes the files of {@code slices} from all but the newest runs that have them, and each directory that becomes empty. */
+    void deleteOldSlices(SliceRange slices) throws IOException {
+        if (keptRunCount == KEEP_ALL) {
+            return;
+        }
+        List<Instant> oldRuns;
+        try (Stream<Path> entries = Files.list(path)) {
+            oldRuns = entries.map(entry -> RUN_NAME.matcher(String.valueOf(entry.getFileName())))
+                    .filter(Matcher::matches)
+                    .map(name -> FILE_TIME.parse(name.group(1), Instant::from))
+                    .filter(startTime -> Files.exists(getAccountsFile(startTime, slices)))
+                    .sorted(Comparator.reverseOrder())
+                    .skip(keptRunCount)
+                    .toList();
+        }
+        for (Instant startTime : oldRuns) {
+            Files.deleteIfExists(getVectorsFile(startTime, slices));
+            Files.deleteIfExists(getAccountsFile(startTime, slices));
+            try {
+                Files.deleteIfExists(getRunDirectory(startTime));
+            } catch (DirectoryNotEmptyException e) {
+                // The last worker deletes it.
+            }
+        }
+    }
+
+    /** Writes the report of a failed run. If that fails too, only the result describes it. */
+    RiskRun recordFailure(Instant startTime, long startNs, String error) {
+        RiskRun run = describeFailure(startTime, startNs, error);
+        try {
+            unlinkLatest();
+            // First, because the disk may be full.
+            deleteOldRuns(run);
+            run.toJson().writeFile(run.reportFile());
+            publishRun(run);
+            return run;
+        } catch (IOException | RuntimeException e) {
+            return describeFailure(
+                    startTime, startNs, error + "; cannot record the failure: " + ErrorReporter.describeFailure(e));
+        }
+    }
+
+    private RiskRun describeFailure(Instant startTime, long startNs, String error) {
+        Duration elapsed = Duration.ofNanos(System.nanoTime() - startNs);
+        return new RiskRun(
+                RiskRun.Status.FAILED, startTime, elapsed, getReportFile(startTime), null, null, null, error);
+    }
+
+    private Path getRunDirectory(Instant startTime) {
+        return path.resolve("slices-" + FILE_TIME.format(startTime));
+    }
+
     Path getCutFile(long position) {
         return path.resolve("cut-" + position + ".cut");
     }
 
-    void unlinkLatest() throws IOException {
+    private void unlinkLatest() throws IOException {
         Files.deleteIfExists(path.resolve(LATEST_LINK_NAME));
     }
 

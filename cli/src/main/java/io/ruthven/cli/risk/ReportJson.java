@@ -7,14 +7,18 @@ import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.cut.CutHeader;
+import io.ruthven.risk.book.ListView;
+import io.ruthven.risk.partial.CombinedReport;
+import io.ruthven.risk.report.AccountRisk;
 import io.ruthven.risk.report.Amounts;
 import io.ruthven.risk.report.MissingInput;
 import io.ruthven.risk.report.RiskFigures;
 import io.ruthven.risk.report.RiskFigures.Contributor;
 import io.ruthven.risk.report.RiskReport;
-import io.ruthven.risk.report.AccountRisk;
 import io.ruthven.risk.report.RiskReport.DeskRisk;
 import io.ruthven.risk.report.RiskReport.GroupRisk;
+import io.ruthven.risk.report.SliceReport;
+import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,7 +28,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON form of a report. It depends on the report's inputs alone; ages are measured at the cut's logged time. */
@@ -53,12 +56,37 @@ final class ReportJson {
     }
 
     JsonObject toJson() {
-        JsonObject json = new JsonObject()
+        JsonObject json = describeStatus(report, baseline).put("overrides", describeOverrides(report));
+        return putTotals(json).put("accounts", new ListView<>(report.accounts().size(), this::describeAccount));
+    }
+
+    /** Has no figures, because those of accounts can be too many for JSON, and the others need all slices. */
+    static JsonObject describeSlices(SliceReport slices, EndOfDayBaseline baseline) {
+        return describeStatus(slices.report(), baseline)
+                .put("slices", slices.totals().slices())
+                .put("slice_count", slices.totals().sliceCount())
+                .put("row_count", slices.totals().rowCount())
+                .put("account_count", slices.report().accounts().size());
+    }
+
+    static JsonObject describeCombined(CombinedReport combined) {
+        EndOfDayBaseline baseline = EndOfDayBaseline.ofCombined(combined);
+        JsonObject json = describeStatus(combined.report(), baseline).put("row_count", combined.rowCount());
+        if (combined.snapshotChecksum() != null) {
+            json.put("checksum", null).put("snapshot_checksum", combined.snapshotChecksum());
+        }
+        return new ReportJson(combined.report(), baseline, null).putTotals(json);
+    }
+
+    private static JsonObject describeStatus(RiskReport report, EndOfDayBaseline baseline) {
+        return new JsonObject()
                 .put("status", RiskRun.Status.classifyReport(report))
                 .putAll(describeInputs(report, baseline))
-                .put("missing", describeMissingInputs(report.missingInputs()))
-                .put("overrides", describeOverrides(report))
-                .put("retired_overrides", report.retiredOverrides())
+                .put("missing", describeMissingInputs(report.missingInputs()));
+    }
+
+    private JsonObject putTotals(JsonObject json) {
+        json.put("retired_overrides", report.retiredOverrides())
                 .put("sources", describeSources(report, Comparator.comparingInt(SourceStatistics::source)));
         if (previous != null) {
             json.put("previous_position", previous.cutHeader().position());
@@ -69,12 +97,7 @@ final class ReportJson {
                     report.groups().stream().map(ReportJson::describeGroup).toList());
         }
         return json.put("firm", describeFirm())
-                .put("desks", report.desks().stream().map(this::describeDesk).toList())
-                .put(
-                        "accounts",
-                        IntStream.range(0, report.accounts().size())
-                                .mapToObj(this::describeAccount)
-                                .toList());
+                .put("desks", report.desks().stream().map(this::describeDesk).toList());
     }
 
     static JsonObject describeInputs(RiskReport report, EndOfDayBaseline baseline) {
@@ -117,8 +140,8 @@ final class ReportJson {
     }
 
     private Streamed describeFirm() {
-        return json ->
-                putFigures(json, report.firm(), report.listAccounts(), previous == null ? null : previous.firm());
+        return json -> putFigures(
+                json, report.firm(), baseline.computeFirmProfit(report), previous == null ? null : previous.firm());
     }
 
     private static JsonObject describeGroup(GroupRisk group) {
@@ -136,7 +159,10 @@ final class ReportJson {
 
     private Streamed describeDesk(DeskRisk desk) {
         return json -> putFigures(
-                json.put("desk", desk.desk()), desk.figures(), desk.accounts(), previousDesks.get(desk.desk()));
+                json.put("desk", desk.desk()),
+                desk.figures(),
+                baseline.computeDeskProfit(desk),
+                previousDesks.get(desk.desk()));
     }
 
     private Streamed describeAccount(int index) {
@@ -144,7 +170,9 @@ final class ReportJson {
             AccountRisk risk = report.accounts().get(index);
             Account account = risk.account();
             json.put("account_id", account.id()).put("name", account.name()).put("desk", account.desk());
-            putFigures(json, risk.figures(), List.of(account), findPreviousFigures(risk, index));
+            RiskFigures figures = risk.figures();
+            putFigures(
+                    json, figures, baseline.computeAccountProfit(account, figures), findPreviousFigures(risk, index));
         };
     }
 
@@ -158,14 +186,17 @@ final class ReportJson {
     }
 
     private void putFigures(
-            FieldWriter json, @Nullable RiskFigures figures, List<Account> accounts, @Nullable RiskFigures earlier) {
+            FieldWriter json,
+            @Nullable RiskFigures figures,
+            @Nullable BigDecimal profitSinceEndOfDay,
+            @Nullable RiskFigures earlier) {
         if (figures == null) {
             FIGURE_NAMES.forEach(name -> json.put(name, null));
-            json.put("top_instruments", List.of());
+            putTopInstruments(json, List.of());
             return;
         }
         json.put("profit", figures.amounts().profit())
-                .put("profit_since_eod", baseline.computeProfitSince(figures, accounts))
+                .put("profit_since_eod", profitSinceEndOfDay)
                 .put("gross_exposure", figures.amounts().grossExposure())
                 .put("net_exposure", figures.amounts().netExposure())
                 .put("var", figures.valueAtRisk())
@@ -176,7 +207,14 @@ final class ReportJson {
         if (!figures.topAccounts().isEmpty()) {
             json.put("top_accounts", describeContributors(figures.topAccounts(), "account_id", "name"));
         }
-        json.put("top_instruments", describeContributors(figures.topInstruments(), "instrument_id", "symbol"));
+        putTopInstruments(json, figures.topInstruments());
+    }
+
+    /** A combined report has no contributors. */
+    private void putTopInstruments(FieldWriter json, List<Contributor> instruments) {
+        if (baseline.combined() == null) {
+            json.put("top_instruments", describeContributors(instruments, "instrument_id", "symbol"));
+        }
     }
 
     private static Streamed describeChange(RiskFigures figures, RiskFigures earlier) {

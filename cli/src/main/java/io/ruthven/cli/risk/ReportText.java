@@ -2,13 +2,13 @@ package io.ruthven.cli.risk;
 
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.TextPrinter;
-import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.risk.report.Amounts;
 import io.ruthven.risk.report.RiskFigures;
 import io.ruthven.risk.report.RiskFigures.Contributor;
 import io.ruthven.risk.report.RiskReport;
 import io.ruthven.risk.report.RiskReport.GroupRisk;
+import io.ruthven.risk.report.SliceReport;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
 import java.text.DecimalFormat;
@@ -32,7 +32,8 @@ final class ReportText {
                         .map(condition -> ", " + condition)
                         .collect(Collectors.joining())
                 + ", in " + report.currency() + (report.isComplete() ? "" : ": INCOMPLETE"));
-        printTable(out, "firm", List.of(describeScope("firm", report.firm(), report.listAccounts(), baseline)), limit);
+        printTable(
+                out, "firm", List.of(describeScope("firm", report.firm(), baseline.computeFirmProfit(report))), limit);
         printTable(out, "missing", ReportJson.describeMissingInputs(report.missingInputs()), limit);
         printTable(
                 out,
@@ -48,18 +49,10 @@ final class ReportText {
                 "desks by value at risk",
                 report.desks().stream()
                         .sorted(Comparator.comparingDouble(desk -> getSortKey(desk.figures())))
-                        .map(desk -> describeScope(desk.desk(), desk.figures(), desk.accounts(), baseline))
+                        .map(desk -> describeScope(desk.desk(), desk.figures(), baseline.computeDeskProfit(desk)))
                         .toList(),
                 limit);
-        printTable(
-                out,
-                "accounts by value at risk",
-                report.accounts().stream()
-                        .sorted(Comparator.comparingDouble(risk -> getSortKey(risk.figures())))
-                        .map(risk -> describeScope(
-                                risk.account().name(), risk.figures(), List.of(risk.account()), baseline)),
-                report.accounts().size(),
-                limit);
+        printAccounts(out, report, baseline);
         RiskFigures firm = report.firm();
         if (firm != null) {
             printTable(out, "top_instruments", describeContributors(firm.topInstruments()), limit);
@@ -79,6 +72,33 @@ final class ReportText {
                         .toList(),
                 limit);
         TextPrinter.printObject(out, new JsonObject().put("inputs", ReportJson.describeInputs(report, baseline)));
+    }
+
+    static void printSlices(PrintWriter out, SliceReport slices, EndOfDayBaseline baseline) {
+        RiskReport report = slices.report();
+        out.println("Cut " + report.cutHeader().position() + ", slices "
+                + slices.totals().slices() + " of " + slices.totals().sliceCount() + ", in " + report.currency()
+                + (report.isComplete() ? "" : ": INCOMPLETE"));
+        printTable(
+                out,
+                "missing",
+                ReportJson.describeMissingInputs(report.missingInputs()),
+                report.settings().contributorCount());
+        printAccounts(out, report, baseline);
+    }
+
+    private static void printAccounts(PrintWriter out, RiskReport report, EndOfDayBaseline baseline) {
+        int limit = report.settings().contributorCount();
+        printTable(
+                out,
+                "accounts by value at risk",
+                report.listRiskiestAccounts(limit).stream()
+                        .map(risk -> describeScope(
+                                risk.account().name(),
+                                risk.figures(),
+                                baseline.computeAccountProfit(risk.account(), risk.figures()))),
+                report.accounts().size(),
+                limit);
     }
 
     static List<String> describeStaleInputs(RiskReport report) {
@@ -118,12 +138,11 @@ final class ReportText {
     }
 
     private static JsonObject describeScope(
-            String name, @Nullable RiskFigures figures, List<Account> accounts, EndOfDayBaseline baseline) {
+            String name, @Nullable RiskFigures figures, @Nullable BigDecimal profitSinceEndOfDay) {
         JsonObject row = new JsonObject().put("name", name);
         if (figures == null) {
             return row.put("profit_since_eod", "incomplete");
         }
-        BigDecimal profitSinceEndOfDay = baseline.computeProfitSince(figures, accounts);
         row.put("profit_since_eod", profitSinceEndOfDay == null ? null : formatAmount(profitSinceEndOfDay));
         return putFigures(row, figures.amounts(), figures.valueAtRisk(), figures.expectedShortfall());
     }

@@ -6,5 +6,5 @@ import picocli.CommandLine.Command;
 @Command(
         name = "risk",
         description = "Compute profit, exposure, value at risk and expected shortfall.",
-        subcommands = {VarCommand.class, WatchCommand.class})
+        subcommands = {VarCommand.class, CombineCommand.class, WatchCommand.class})
 public final class RiskCommand {}

@@ -45,6 +45,11 @@ public record RiskRun(
             }
             return report.isHistoryBehindBookings() || report.areMarksStale() ? STALE : OK;
         }
+
+        static Status classifyRun(RiskReport report, Duration elapsed, Duration interval) {
+            Status status = classifyReport(report);
+            return status == OK && elapsed.compareTo(interval) > 0 ? LATE : status;
+        }
     }
 
     /** Returns a summary without the desks and accounts. */

@@ -15,15 +15,16 @@ import io.ruthven.eod.RetiredInstrumentFinder;
 import io.ruthven.eod.SplitSidecar;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutFile;
-import io.ruthven.risk.report.MissingInput;
+import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.risk.report.RiskCalculator;
 import io.ruthven.risk.report.RiskReport;
 import io.ruthven.risk.report.RiskSettings;
-import io.ruthven.risk.report.ScenarioExporter;
+import io.ruthven.risk.report.SliceReport;
 import io.ruthven.risk.scenario.CutDates;
 import io.ruthven.risk.scenario.MarketData;
 import io.ruthven.risk.scenario.MarketDataFiles;
 import io.ruthven.risk.scenario.MissingDataException;
+import io.ruthven.risk.scenario.RetiredInstruments;
 import io.ruthven.risk.scenario.SplitHistory;
 import io.ruthven.risk.scenario.SplitMerger;
 import java.io.IOException;
@@ -35,6 +36,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -92,17 +94,29 @@ final class VarCommand extends BaseCommand {
     @Mixin
     private ClientOptions clientOptions;
 
-    @Option(names = "--output", paramLabel = "FILE", description = "Write the report as JSON.")
-    private @Nullable Path outputFile;
+    @Option(
+            names = "--slices",
+            paramLabel = "A-B",
+            description = "With --vectors-output, only these slices (default: those of the file).")
+    private @Nullable SliceRange slices;
 
-    @Option(names = "--scenarios-output", paramLabel = "FILE", description = "Write the scenario vectors as CSV.")
-    private @Nullable Path scenariosFile;
+    @Option(
+            names = "--vectors-output",
+            paramLabel = "FILE",
+            description = "Report on some slices, and write what 'risk combine' needs of them.")
+    private @Nullable Path vectorsFile;
+
+    @Option(names = "--accounts-output", paramLabel = "FILE", description = "Write each account's figures as CSV.")
+    private @Nullable Path accountsFile;
+
+    @Mixin
+    private ReportOutputs outputs;
 
     @Override
     protected ExitStatus runCommand() throws IOException {
         RiskSettings settings = riskOptions.toSettings().withSelection(conditions, groupNames);
         MarketDataFiles marketDataFiles = riskOptions.toMarketDataFiles();
-        Cut cut = CutFile.readCut(cutFile);
+        Cut cut = readCut();
         SplitMerger merger = new SplitMerger(findSplits(cut));
         addLaterBookings(merger, cut);
         if (splitsFile != null) {
@@ -110,34 +124,75 @@ final class VarCommand extends BaseCommand {
         }
         SplitHistory splits = merger.toHistory();
         MarketData marketData = new MarketData(marketDataFiles, CutDates.of(cut).findLastPriceDate());
-        RiskReport report = computeReport(cut, splits, marketData, settings);
+        Function<RetiredInstruments, RiskCalculator> calculators =
+                retired -> new RiskCalculator(marketData, settings, retired);
+        return vectorsFile == null
+                ? reportWholeCut(cut, splits, calculators)
+                : reportSlices(cut, splits, calculators, vectorsFile);
+    }
+
+    private Cut readCut() throws IOException {
+        if (slices != null && vectorsFile == null) {
+            throw new UsageException("--slices requires --vectors-output, the file for 'risk combine'");
+        }
+        Cut cut = CutFile.readSlices(cutFile);
+        SliceRange available = cut.getSlices();
+        String description = cutFile + " holds only slices " + available + " of " + cut.getSliceCount();
+        if (vectorsFile == null && !cut.hasAllSlices()) {
+            throw new UsageException("expected a whole cut, but " + description
+                    + "; pass --vectors-output, and add the files of all slices with 'risk combine'");
+        }
+        if (slices != null && !(available.containsSlice(slices.first()) && available.containsSlice(slices.last()))) {
+            throw new UsageException("--slices is " + slices + ", but " + description);
+        }
+        return slices == null ? cut : cut.selectSlices(slices);
+    }
+
+    private ExitStatus reportWholeCut(
+            Cut cut, SplitHistory splits, Function<RetiredInstruments, RiskCalculator> calculators) throws IOException {
+        RiskReport report = computeResult(
+                cut,
+                calculators.andThen(
+                        calculator -> calculator.computeReport(cut, cut.getChecksum(), cut.decodeSources(), splits)));
         EndOfDayBaseline baseline = readBaseline(cut, report);
         JsonObject json = new ReportJson(report, baseline, null).toJson();
-        if (scenariosFile != null) {
-            OutputFile.writeFile(scenariosFile, output -> ScenarioExporter.exportScenarios(report, output));
-        }
-        if (outputFile != null) {
-            json.writeFile(outputFile);
-        }
+        writeFiles(report, baseline, json);
         printResult(json, out -> ReportText.printReport(out, report, baseline));
-        ReportText.describeStaleInputs(report).forEach(warning -> printMessage("ruthven: " + warning));
-        if (!report.isComplete()) {
-            printMessage("ruthven: the report is incomplete: " + MissingInput.summarizeInputs(report.missingInputs()));
+        return ReportOutputs.printWarnings(report, this::printMessage);
+    }
+
+    private ExitStatus reportSlices(
+            Cut cut, SplitHistory splits, Function<RetiredInstruments, RiskCalculator> calculators, Path file)
+            throws IOException {
+        SliceReport sliceReport = computeResult(
+                cut,
+                calculators.andThen(calculator -> calculator.computeSlices(
+                        cut, cut.getChecksum(), cut.decodeSources(), splits, outputs.hasScenariosFile())));
+        RiskReport report = sliceReport.report();
+        EndOfDayBaseline baseline = readBaseline(cut, report);
+        JsonObject json = ReportJson.describeSlices(sliceReport, baseline);
+        writeFiles(report, baseline, json);
+        VectorFiles.writeFile(file, sliceReport, baseline);
+        printResult(json, out -> ReportText.printSlices(out, sliceReport, baseline));
+        return ReportOutputs.printWarnings(report, this::printMessage);
+    }
+
+    private void writeFiles(RiskReport report, EndOfDayBaseline baseline, JsonObject json) throws IOException {
+        if (accountsFile != null) {
+            OutputFile.writeFile(accountsFile, output -> AccountsCsv.writeAccounts(report, baseline, output));
         }
-        return ExitStatus.fromSuccess(report.isComplete());
+        outputs.writeFiles(report, json);
     }
 
     /** Asks the cluster only if the market data names an instrument that the cut lacks, which may be retired. */
-    private RiskReport computeReport(Cut cut, SplitHistory splits, MarketData marketData, RiskSettings settings)
-            throws IOException {
+    private <T> T computeResult(Cut cut, Function<RetiredInstruments, T> computation) throws IOException {
         try {
-            return RiskCalculator.computeReport(cut, splits, marketData, settings);
+            return computation.apply(RetiredInstruments.NONE);
         } catch (MissingDataException failure) {
             if (clientOptions.hasConfigFile() && cut.getHeader().previousEndOfDayPosition() > 0) {
                 try (RuthvenClient client = clientOptions.openClient()) {
                     if (isCutOfCluster(cut, client)) {
-                        return RiskCalculator.computeReport(
-                                cut, splits, marketData, settings, new RetiredInstrumentFinder(client));
+                        return computation.apply(new RetiredInstrumentFinder(client));
                     }
                 } catch (CompletionException e) {
                     printMessage("ruthven: cannot list the cluster's retired instruments: "
@@ -228,7 +283,9 @@ final class VarCommand extends BaseCommand {
         Path directory = Files.isRegularFile(endOfDayDirectory)
                 ? endOfDayDirectory.toAbsolutePath().resolveSibling("")
                 : endOfDayDirectory;
-        Cut view = Extract.readTradeDateView(directory);
+        Cut wholeView = Extract.readTradeDateView(directory);
+        Cut view =
+                wholeView.getSliceCount() == cut.getSliceCount() ? wholeView.selectSlices(cut.getSlices()) : wholeView;
         BaselineTracker tracker = new BaselineTracker(
                 view, Extract.readTradeDate(directory), report.currency(), Extract.listFinalDates(directory));
         if (!tracker.matchesCut(cut, report.currency())) {

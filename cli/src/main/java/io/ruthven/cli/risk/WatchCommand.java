@@ -5,11 +5,18 @@ import io.ruthven.cli.framework.ErrorReporter;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.UsageException;
 import io.ruthven.client.RuthvenClient;
-import io.ruthven.protocol.cut.Cut;
+import io.ruthven.eod.RetiredInstrumentFinder;
+import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.risk.scenario.MissingDataException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
@@ -57,6 +64,14 @@ final class WatchCommand extends ClientCommand {
     @Option(names = "--marks-version", paramLabel = "NAME", description = "Default: the latest at each cut.")
     private String marksVersion = "";
 
+    @Option(
+            names = "--slices",
+            paramLabel = "A-B",
+            split = ",",
+            description = "Be the worker for these slices. Workers with one --interval share their cuts, and the last"
+                    + " one to finish writes the combined report if they share the output directory.")
+    private List<SliceRange> sliceRanges = new ArrayList<>();
+
     @Mixin
     private RiskOptions riskOptions;
 
@@ -65,9 +80,12 @@ final class WatchCommand extends ClientCommand {
         if (interval.compareTo(MIN_INTERVAL) < 0 || runCount < 1 || keptRunCount < 1) {
             throw new UsageException("--interval must be at least 1ms, and --count and --keep at least 1");
         }
+        return sliceRanges.isEmpty() ? watchWholeBook(client) : watchSlices(client);
+    }
 
+    private ExitStatus watchWholeBook(RuthvenClient client) throws IOException, InterruptedException {
         try (PeriodicCuts periodicCuts = new PeriodicCuts(
-                client, marksVersion, runCount > 1 && interval.compareTo(MAX_STREAMING_INTERVAL) <= 0)) {
+                client, marksVersion, runCount > 1 && interval.compareTo(MAX_STREAMING_INTERVAL) <= 0, null)) {
             RiskWatcher watcher = new RiskWatcher(
                     client,
                     client.getCutClient(),
@@ -98,12 +116,65 @@ final class WatchCommand extends ClientCommand {
         }
     }
 
+    /** Runs start when the wall clock reaches a multiple of the interval. The first joins the run that is under way. */
+    private ExitStatus watchSlices(RuthvenClient client) throws IOException, InterruptedException {
+        checkSlices(client.getSliceMap().join().value().getSliceCount());
+        CurrentModel model = new CurrentModel(
+                riskOptions.toMarketDataFiles(), riskOptions.toSettings(), new RetiredInstrumentFinder(client));
+        ReportDirectory directory = new ReportDirectory(outputDirectory, keptRunCount);
+        List<SliceWatcher> watchers = sliceRanges.stream()
+                .map(slices -> new SliceWatcher(
+                        client,
+                        slices,
+                        new PeriodicCuts(client, marksVersion, runCount > 1, slices),
+                        model,
+                        directory,
+                        interval))
+                .toList();
+        try {
+            boolean succeeded = true;
+            long intervalMs = interval.toMillis();
+            long startMs = 0;
+            for (long runIndex = 0; runIndex < runCount; runIndex++) {
+                long nowMs = System.currentTimeMillis();
+                startMs = Math.max(startMs + intervalMs, nowMs / intervalMs * intervalMs);
+                TimeUnit.MILLISECONDS.sleep(startMs - nowMs);
+                Instant startTime = Instant.ofEpochMilli(startMs);
+                List<CompletableFuture<SliceWatcher.SliceRun>> runs = watchers.stream()
+                        .map(watcher -> CompletableFuture.supplyAsync(
+                                () -> watcher.runReport(startTime), EarlyEvaluation.IO_EXECUTOR))
+                        .toList();
+                for (CompletableFuture<SliceWatcher.SliceRun> pending : runs) {
+                    SliceWatcher.SliceRun run = pending.join();
+                    printResult(run.toJson(), out -> out.println(run.formatSummary()));
+                    succeeded &= run.hasSucceeded();
+                }
+            }
+            return ExitStatus.fromSuccess(succeeded);
+        } finally {
+            watchers.forEach(SliceWatcher::close);
+        }
+    }
+
+    private void checkSlices(int sliceCount) {
+        BitSet listed = new BitSet();
+        for (SliceRange slices : sliceRanges) {
+            if (slices.last() >= sliceCount) {
+                throw new UsageException(
+                        "--slices " + slices + " exceeds the cluster's slices " + SliceRange.ofAll(sliceCount));
+            }
+            if (slices.containsSlice(listed.nextSetBit(slices.first()))) {
+                throw new UsageException("--slices names slice " + listed.nextSetBit(slices.first()) + " twice");
+            }
+            listed.set(slices.first(), slices.last() + 1);
+        }
+    }
+
     /** Delays the first report, whose positions are in return as recent as those of later reports. */
-    private void warmUpOnNewCut(PeriodicCuts cuts, RiskWatcher watcher) {
-        try (Cut cut = cuts.requestCut("risk-warm-up-")
-                .orTimeout(WARM_UP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                .join()) {
-            watcher.warmUp(cut);
+    private void warmUpOnNewCut(PeriodicCuts cuts, RiskWatcher watcher) throws IOException {
+        try (PendingCut pending = cuts.requestCut("risk-warm-up-" + UUID.randomUUID(), false)) {
+            pending.cut().orTimeout(WARM_UP_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+            watcher.warmUp(pending);
         } catch (CompletionException | MissingDataException e) {
             printMessage("Skipped the warm-up: " + ErrorReporter.describeFailure(e));
         }

@@ -128,7 +128,7 @@ class RiskWatcherTest {
 
     @Test
     void replacesALiveBookThatHasFailed() {
-        try (PeriodicCuts cuts = new PeriodicCuts(client, "", true)) {
+        try (PeriodicCuts cuts = new PeriodicCuts(client, "", true, null)) {
             cuts.takeCut().close();
             LiveBook failedBook = cuts.getBook();
             failedBook.close();

@@ -1,7 +1,7 @@
 package io.ruthven.risk.book;
 
-import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.command.Account;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

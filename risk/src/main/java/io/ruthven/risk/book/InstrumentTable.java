@@ -1,13 +1,8 @@
 package io.ruthven.risk.book;
 
-import java.util.Collections;
 import io.ruthven.protocol.command.Instrument;
-import io.ruthven.protocol.command.Mark;
-import io.ruthven.protocol.cut.CutContents;
 import io.ruthven.protocol.cut.IdIndex;
-import io.ruthven.protocol.cut.PieceSection;
-import java.math.BigDecimal;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +17,8 @@ public final class InstrumentTable {
 
     InstrumentTable(List<Instrument> instruments) {
         this.instruments = instruments;
-        idIndex = new IdIndex("instrument", instruments.stream().mapToInt(Instrument::id).toArray());
+        idIndex = new IdIndex(
+                "instrument", instruments.stream().mapToInt(Instrument::id).toArray());
         currencies = instruments.stream()
                 .map(Instrument::currency)
                 .distinct()
@@ -53,7 +49,8 @@ public final class InstrumentTable {
     }
 
     public @Nullable Instrument findInstrument(int id) {
-        int index = Collections.binarySearch(new ListView<>(getCount(), rank -> instruments.get(rank).id()), id);
+        int index = Collections.binarySearch(
+                new ListView<>(getCount(), rank -> instruments.get(rank).id()), id);
         return index < 0 ? null : instruments.get(index);
     }
 

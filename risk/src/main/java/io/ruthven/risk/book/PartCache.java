@@ -1,8 +1,8 @@
 package io.ruthven.risk.book;
 
+import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.cut.CutPart;
 import io.ruthven.protocol.cut.PieceSection;
-import io.ruthven.protocol.ByteReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,9 +20,7 @@ final class PartCache<E, T> {
 
     /** Decodes, in parallel, the {@code parts} that the last call lacked. Each gets its own decoder. */
     synchronized T getTable(
-            List<CutPart> parts,
-            Supplier<Function<ByteReader, E>> decoderFactory,
-            Function<List<E>, T> tableFactory) {
+            List<CutPart> parts, Supplier<Function<ByteReader, E>> decoderFactory, Function<List<E>, T> tableFactory) {
         List<ByteBuffer> newDigests = listDigests(parts);
         if (table == null || !newDigests.equals(digests)) {
             Map<ByteBuffer, List<E>> known = entriesByDigest;
@@ -32,7 +30,8 @@ final class PartCache<E, T> {
                         return entries != null ? entries : decodePart(part, decoderFactory.get());
                     })
                     .toList();
-            List<E> allEntries = new ArrayList<>(decoded.stream().mapToInt(List::size).sum());
+            List<E> allEntries =
+                    new ArrayList<>(decoded.stream().mapToInt(List::size).sum());
             entriesByDigest = new HashMap<>();
             for (int index = 0; index < decoded.size(); index++) {
                 allEntries.addAll(decoded.get(index));
@@ -45,7 +44,9 @@ final class PartCache<E, T> {
     }
 
     static List<ByteBuffer> listDigests(List<CutPart> parts) {
-        return parts.stream().map(part -> ByteBuffer.wrap(part.digest().clone())).toList();
+        return parts.stream()
+                .map(part -> ByteBuffer.wrap(part.digest().clone()))
+                .toList();
     }
 
     static <E> List<E> decodePart(CutPart part, Function<ByteReader, E> decoder) {

@@ -1,8 +1,9 @@
 package io.ruthven.risk.book;
 
-import io.ruthven.protocol.command.Mark;
+import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.cut.AccountEntry;
 import io.ruthven.protocol.cut.CutContents;
 import io.ruthven.protocol.cut.CutPart;
@@ -10,7 +11,6 @@ import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.cut.InstrumentEntry;
 import io.ruthven.protocol.cut.PieceSection;
 import io.ruthven.protocol.slice.SliceRange;
-import io.ruthven.protocol.ByteReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;

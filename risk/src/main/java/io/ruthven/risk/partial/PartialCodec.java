@@ -1,6 +1,5 @@
 package io.ruthven.risk.partial;
 
-import io.ruthven.risk.scenario.ScenarioDates;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
@@ -19,6 +18,7 @@ import io.ruthven.risk.report.ScopeTotals.Label;
 import io.ruthven.risk.report.SliceTotals;
 import io.ruthven.risk.report.Totals;
 import io.ruthven.risk.scenario.ScenarioCalendar;
+import io.ruthven.risk.scenario.ScenarioDates;
 import io.ruthven.risk.scenario.SplitHistory;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -108,7 +108,11 @@ public final class PartialCodec {
     private static RiskReport readInputs(ByteReader reader) {
         return new RiskReport(
                 new CutHeader(
-                        reader.readUuid(), reader.readLong(), reader.readLong(), reader.readLong(), reader.readString()),
+                        reader.readUuid(),
+                        reader.readLong(),
+                        reader.readLong(),
+                        reader.readLong(),
+                        reader.readString()),
                 reader.readString(),
                 reader.readList(SourceStatistics::decode),
                 readMap(reader, ByteReader::readString),
@@ -278,7 +282,8 @@ public final class PartialCodec {
 
     private static <V> void writeMap(Map<String, V> map, BiConsumer<V, ByteWriter> encoder, ByteWriter writer) {
         writer.writeList(
-                map.entrySet(), (entry, output) -> encoder.accept(entry.getValue(), output.writeString(entry.getKey())));
+                map.entrySet(),
+                (entry, output) -> encoder.accept(entry.getValue(), output.writeString(entry.getKey())));
     }
 
     private static <V> Map<String, V> readMap(ByteReader reader, Function<ByteReader, V> decoder) {

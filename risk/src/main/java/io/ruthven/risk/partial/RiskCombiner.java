@@ -215,9 +215,10 @@ public final class RiskCombiner {
                     .sorted()
                     .limit(10)
                     .toList();
-            throw new CombineException("in the rows of --prices for " + holidays + ", only instruments that no slice of cut "
-                    + inputs.cutHeader().position() + " holds have a price, which a worker cannot know;"
-                    + " remove those rows, or the columns of those instruments");
+            throw new CombineException(
+                    "in the rows of --prices for " + holidays + ", only instruments that no slice of cut "
+                            + inputs.cutHeader().position() + " holds have a price, which a worker cannot know;"
+                            + " remove those rows, or the columns of those instruments");
         }
     }
 

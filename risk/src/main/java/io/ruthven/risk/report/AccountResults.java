@@ -1,9 +1,9 @@
 package io.ruthven.risk.report;
 
-import io.ruthven.risk.book.ListView;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.risk.book.AccountTable;
+import io.ruthven.risk.book.ListView;
 import io.ruthven.risk.report.RiskFigures.Contributor;
 import io.ruthven.risk.valuation.RowSums;
 import io.ruthven.risk.valuation.RowSumsArray;

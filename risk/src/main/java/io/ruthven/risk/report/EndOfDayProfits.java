@@ -1,20 +1,19 @@
 package io.ruthven.risk.report;
 
-import io.ruthven.protocol.cut.RowCursor;
-import io.ruthven.protocol.number.Int128;
-import io.ruthven.risk.book.InstrumentTable;
-import io.ruthven.risk.book.TableCache;
-import io.ruthven.risk.valuation.Prices;
-import io.ruthven.risk.valuation.RowSums;
-import io.ruthven.risk.valuation.UnitValues;
-import java.util.TreeMap;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.RowCursor;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.protocol.number.Decimals;
+import io.ruthven.protocol.number.Int128;
+import io.ruthven.risk.book.InstrumentTable;
+import io.ruthven.risk.book.TableCache;
 import io.ruthven.risk.scenario.MissingDataException;
 import io.ruthven.risk.scenario.SplitHistory;
+import io.ruthven.risk.valuation.Prices;
+import io.ruthven.risk.valuation.RowSums;
+import io.ruthven.risk.valuation.UnitValues;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.LocalDate;
@@ -25,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,9 +125,7 @@ public final class EndOfDayProfits {
         BigDecimal converted = value.divide(divisor, value.scale() + Decimals.MAX_SCALE, RoundingMode.HALF_EVEN)
                 .stripTrailingZeros();
         openingProfitsByAccountId.merge(
-                change.accountId(),
-                converted.add(change.cash()).multiply(prices.getRate(instrument)),
-                BigDecimal::add);
+                change.accountId(), converted.add(change.cash()).multiply(prices.getRate(instrument)), BigDecimal::add);
     }
 
     /** Removes the values of all openings, so that they can be added again under other splits. */

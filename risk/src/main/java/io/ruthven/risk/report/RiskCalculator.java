@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -196,8 +197,12 @@ public final class RiskCalculator {
                     figures.length,
                     () -> new ContributorFinder(pass, settings.contributorCount()),
                     (finder, index) -> figures[index] = index == 0
-                            ? describeScope(Totals.addTotals(deskTotals, scenarioCount), selection.accountIndexes, finder)
-                            : describeScope(deskTotals.get(index - 1), desks.get(index - 1).accountIndexes(), finder));
+                            ? describeScope(
+                                    Totals.addTotals(deskTotals, scenarioCount), selection.accountIndexes, finder)
+                            : describeScope(
+                                    deskTotals.get(index - 1),
+                                    desks.get(index - 1).accountIndexes(),
+                                    finder));
             List<DeskRisk> deskRisks = new ArrayList<>();
             for (int index = 0; index < desks.size(); index++) {
                 RowPass.Desk desk = desks.get(index);
@@ -225,11 +230,13 @@ public final class RiskCalculator {
                         + String.join(", ", groups.listNames()) + " exceeds the limit of " + MAX_GROUP_VECTOR_COUNT
                         + " vectors, of which each group has one per slice");
             }
+            Map<String, String> parameters = new TreeMap<>(marketData.describeParameters());
+            parameters.put("the open trade dates", cutDates.openDates().toString());
             SliceTotals totals = new SliceTotals(
                     cut.getSlices(),
                     cut.getSliceCount(),
                     cut.getLocalRowCount(),
-                    marketData.describeParameters(),
+                    parameters,
                     pass.holdings.listCurrencies(),
                     Prices.selectCurrency(Set.of(), rates),
                     dates,

@@ -1,14 +1,14 @@
 package io.ruthven.risk.report;
 
-import io.ruthven.risk.book.ListView;
-import java.util.LinkedHashMap;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.cut.CutHeader;
+import io.ruthven.risk.book.ListView;
 import io.ruthven.risk.scenario.InstrumentScenarios;
 import io.ruthven.risk.scenario.SplitHistory;
 import java.time.LocalDate;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -52,7 +52,8 @@ public record RiskReport(
     public record GroupRisk(
             Map<String, String> key, @Nullable Amounts amounts, double valueAtRisk, double expectedShortfall) {
         /** {@code names} are those of the labels of {@code group}. */
-        public static GroupRisk ofTotals(List<String> names, ScopeTotals group, RiskSettings settings, int scenarioCount) {
+        public static GroupRisk ofTotals(
+                List<String> names, ScopeTotals group, RiskSettings settings, int scenarioCount) {
             Map<String, String> key = new LinkedHashMap<>();
             for (int index = 0; index < names.size(); index++) {
                 key.put(names.get(index), group.key().get(index).value());
@@ -66,8 +67,23 @@ public record RiskReport(
 
     /** Returns this report with the checksum and the sources of its cut, whose {@code CutDates} it was computed for. */
     public RiskReport withCut(String checksum, List<SourceStatistics> cutSources) {
-        return new RiskReport(cutHeader, checksum, cutSources, marketDataChecksums, scenarioDates, splits, settings, currency,
-                overrides, retiredOverrides, missingInputs, firm, desks, accounts, groups, hasWholeAccounts);
+        return new RiskReport(
+                cutHeader,
+                checksum,
+                cutSources,
+                marketDataChecksums,
+                scenarioDates,
+                splits,
+                settings,
+                currency,
+                overrides,
+                retiredOverrides,
+                missingInputs,
+                firm,
+                desks,
+                accounts,
+                groups,
+                hasWholeAccounts);
     }
 
     public boolean isComplete() {
@@ -108,6 +124,16 @@ public record RiskReport(
                 && (getLastScenarioDate().isAfter(lastFreshDate)
                         || sources.stream()
                                 .anyMatch(source -> source.tradeDate().isAfter(lastFreshDate)));
+    }
+
+    /** Returns up to {@code count} accounts: those without figures first, and then by descending value at risk. */
+    public List<AccountRisk> listRiskiestAccounts(int count) {
+        LowestValues negatedLosses = new LowestValues(count);
+        for (int index = 0; index < accounts.size(); index++) {
+            double loss = accounts.get(index).getValueAtRisk();
+            negatedLosses.offerValue(Double.isNaN(loss) ? Double.NEGATIVE_INFINITY : -loss, index);
+        }
+        return new ListView<>(negatedLosses.getCount(), rank -> accounts.get(negatedLosses.getIndex(rank)));
     }
 
     public List<Account> listAccounts() {

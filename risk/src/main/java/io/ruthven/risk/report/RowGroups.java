@@ -167,7 +167,8 @@ final class RowGroups {
                 int id = isOfAccounts
                         ? pass.accounts.getAccount(index).id()
                         : pass.matrix.instruments.getInstrument(index).id();
-                labels[index] = labelsByValue.computeIfAbsent(dimension.values().get(rank), value -> new Label(value, id));
+                labels[index] =
+                        labelsByValue.computeIfAbsent(dimension.values().get(rank), value -> new Label(value, id));
             }
         }
         return new Labels(dimension.owner(), labels);

@@ -222,7 +222,8 @@ final class RowPass {
         }
 
         private void selectRows(int slice, AccountRows rows) {
-            // A loop of its own, so that the cache misses of the lookups overlap. No row is later stored at a higher index.
+            // A loop of its own, so that the cache misses of the lookups overlap. No row is later stored at a higher
+            // index.
             int[] instruments = rows.instrumentIndexes;
             for (int row = 0; row < batch.getRowCount(); row++) {
                 instruments[row] = matrix.instruments.getIndex(batch.getInstrumentId(row));
@@ -242,7 +243,8 @@ final class RowPass {
                     }
                 }
                 if (isSelected && (hasAllInstruments || selection.rows.includesInstrument(instruments[row]))) {
-                    rows.addRow(instruments[row], batch.getQuantity(row), batch.getCashHigh(row), batch.getCashLow(row));
+                    rows.addRow(
+                            instruments[row], batch.getQuantity(row), batch.getCashHigh(row), batch.getCashLow(row));
                 }
             }
         }

@@ -1,8 +1,8 @@
 package io.ruthven.risk.report;
 
-import io.ruthven.risk.scenario.ScenarioDates;
 import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.risk.scenario.ScenarioCalendar;
+import io.ruthven.risk.scenario.ScenarioDates;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -1,8 +1,5 @@
 package io.ruthven.risk.scenario;
 
-import java.util.HashSet;
-import java.util.Locale;
-import java.util.stream.Stream;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Symbols;
 import io.ruthven.risk.scenario.InstrumentScenarios.Method;
@@ -11,7 +8,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -19,6 +18,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the model and the column of market data for each instrument of one cut. Thread-safe. */
@@ -28,6 +28,7 @@ final class ColumnResolver {
 
     /** The symbols in the model file that no instrument has in the same spelling. */
     private final Map<String, String> modelSymbolsByUpperCase = new HashMap<>();
+
     private final SplitHistory defaultSplits;
     private final Map<Integer, SplitHistory> splitsByInstrumentId = new HashMap<>();
 
@@ -64,7 +65,8 @@ final class ColumnResolver {
                 .map(ColumnResolver::toUpperCase)
                 .collect(Collectors.toConcurrentMap(symbol -> symbol, symbol -> true, (first, second) -> true))
                 .keySet();
-        Set<Integer> undefinedIds = new HashSet<>(marketData.models.byInstrumentId().keySet());
+        Set<Integer> undefinedIds =
+                new HashSet<>(marketData.models.byInstrumentId().keySet());
         for (Instrument instrument : instruments) {
             undefinedIds.remove(instrument.id());
             SplitHistory history = splitsByInstrumentId.get(instrument.id());
@@ -128,9 +130,7 @@ final class ColumnResolver {
                 column,
                 model,
                 findSplits(instrument, column),
-                model.proxy().isEmpty() || isSymbol(model.proxy())
-                        ? SplitHistory.EMPTY
-                        : unattributedSplits);
+                model.proxy().isEmpty() || isSymbol(model.proxy()) ? SplitHistory.EMPTY : unattributedSplits);
     }
 
     /** Gives {@code history} to an instrument's own column and to its vendor's, and returns whether either exists. */
@@ -216,9 +216,7 @@ final class ColumnResolver {
         }
         instrumentCountsBySymbol.keySet().forEach(undefined::remove);
         checkNamesRetired(
-                "symbols in " + file,
-                undefined.keySet(),
-                symbol -> isSymbol(symbol) || retired.containsSymbol(symbol));
+                "symbols in " + file, undefined.keySet(), symbol -> isSymbol(symbol) || retired.containsSymbol(symbol));
     }
 
     private <T> void checkNamesRetired(String subject, Collection<T> undefinedNames, Predicate<T> isRetired) {

@@ -1,10 +1,10 @@
 package io.ruthven.risk.scenario;
 
-import io.ruthven.protocol.cut.CutHeader;
-import java.util.List;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutHeader;
 import java.time.LocalDate;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;

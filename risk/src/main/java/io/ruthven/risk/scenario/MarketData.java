@@ -1,6 +1,5 @@
 package io.ruthven.risk.scenario;
 
-import java.util.Objects;
 import io.ruthven.risk.scenario.InstrumentScenarios.Method;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,9 +9,10 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The contents of the {@link MarketDataFiles}, which any number of reports may share. Thread-safe. */
@@ -81,7 +81,8 @@ public final class MarketData {
                 Objects.toString(files.options().decimalSeparator(), ""),
                 "--date-order",
                 Objects.toString(files.options().dateOrder(), ""),
- "--mapping", files.options().mapping().rules().toString());
+                "--mapping",
+                files.options().mapping().rules().toString());
     }
 
     /** Throws {@link MissingDataException} if the rows up to {@code lastDate} yield fewer scenarios than the window. */

@@ -59,8 +59,9 @@ public final class ScenarioSet {
         Instrument instrument = index.instruments.get(instrumentIndex);
         int keyIndex = index.keyIndexes[instrumentIndex];
         // Repeating a step that has failed throws its cause, which is too large to keep for every instrument.
-        SeriesKey key =
-                keyIndex == SeriesIndex.UNRESOLVED ? index.resolver.resolveSeries(instrument) : index.keys.get(keyIndex);
+        SeriesKey key = keyIndex == SeriesIndex.UNRESOLVED
+                ? index.resolver.resolveSeries(instrument)
+                : index.keys.get(keyIndex);
         if (key.method() == Method.RELATIVE && mark.signum() < 0) {
             throw new MissingDataException(
                     "mark " + mark.toPlainString() + " is negative and needs price_change absolute in --model");
@@ -77,7 +78,10 @@ public final class ScenarioSet {
             case SUPPLIED -> BigDecimal.ONE;
         };
         return new InstrumentScenarios(
-                key.method(), key.method() == Method.SUPPLIED ? "" : key.model().proxy(), factor.doubleValue(), changes);
+                key.method(),
+                key.method() == Method.SUPPLIED ? "" : key.model().proxy(),
+                factor.doubleValue(),
+                changes);
     }
 
     /**
