@@ -28,6 +28,7 @@
     <module>export</module>
     <module>risk</module>
     <module>eod</module>
+    <module>monitor</module>
     <module>fix-gateway</module>
     <module>kafka</module>
     <module>tables</module>

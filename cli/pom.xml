@@ -27,6 +27,11 @@
     </dependency>
     <dependency>
       <groupId>io.ruthven</groupId>
+      <artifactId>ruthven-monitor</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.ruthven</groupId>
       <artifactId>ruthven-fix-gateway</artifactId>
       <version>${project.version}</version>
     </dependency>

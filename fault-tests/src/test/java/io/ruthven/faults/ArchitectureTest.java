@@ -84,11 +84,12 @@ class ArchitectureTest {
         "export, protocol csv",
         "risk, protocol csv export",
         "eod, protocol runtime client csv export risk",
+        "monitor, protocol rows client csv risk",
         "fix, protocol runtime client csv",
         "kafka, protocol client csv eod",
         "tables, protocol client export",
         "loadgen, protocol runtime client",
-        "cli, protocol runtime storage rows state client server shard http csv export risk eod fix kafka tables loadgen"
+        "cli, protocol runtime storage rows state client server shard http csv export risk eod monitor fix kafka tables loadgen"
     })
     void moduleUsesOnlyItsListedModules(String module, String allowedModules) {
         String[] allowedPackages = formatPackages(module + " " + allowedModules);

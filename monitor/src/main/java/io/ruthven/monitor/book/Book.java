@@ -1,0 +1,273 @@
+package io.ruthven.monitor.book;
+
+import io.ruthven.protocol.command.Account;
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import io.ruthven.protocol.command.AttributeOwner;
+import io.ruthven.protocol.command.Attributes;
+import java.math.BigDecimal;
+import java.util.stream.Collectors;
+import java.util.concurrent.ConcurrentHashMap;
+import io.ruthven.protocol.cut.CutContents;
+import io.ruthven.protocol.number.Decimals;
+import java.util.concurrent.ForkJoinPool;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.cut.InstrumentEntry;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import io.ruthven.protocol.cut.InvalidSelectionException;
+import io.ruthven.rows.collection.KeyIndexer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.ruthven.protocol.cut.RowBatch;
+import io.ruthven.protocol.history.RowChange;
+import java.util.Set;
+import io.ruthven.protocol.command.SetAttributes;
+import java.util.function.Supplier;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** All accounts, instruments and rows at one log position. Accounts and instruments have dense indexes that never change. */
+public final class Book {
+    /** Equal desks and attributes share one object, up to this many distinct ones. */
+    private static final int MAX_SHARED_COUNT = 100_000;
+
+    /** A scan gives each thread at least this many rows. */
+    private static final int MIN_ROWS_PER_WORKER = 100_000;
+
+    private static final int ACCOUNTS_PER_BLOCK = 128;
+
+    private final KeyIndexer accountIndexer = new KeyIndexer(ThreadLocalRandom.current().nextLong());
+    private final KeyIndexer instrumentIndexer = new KeyIndexer(ThreadLocalRandom.current().nextLong());
+    private final List<AccountRows> accounts = new ArrayList<>();
+    private final List<InstrumentEntry> instruments = new ArrayList<>();
+    private final Map<String, Field> fieldsByName = new LinkedHashMap<>();
+    private final Map<String, String> sharedDesks = new ConcurrentHashMap<>();
+    private final Map<Attributes, Attributes> sharedAttributes = new ConcurrentHashMap<>();
+    private long rowCount;
+
+    /** Is told of a row before and after it changes. */
+    public interface RowObserver {
+        void onRow(int accountIndex, int row, boolean isAdded);
+    }
+
+    /** Takes the reference data of {@code cut}. Its slices follow with {@link #loadSlices}. */
+    public Book(CutContents cut) {
+        Field.BUILT_IN.forEach(field -> fieldsByName.put(field.name(), field));
+        cut.decodeAttributeNames().forEach(name -> defineAttribute(name.kind(), name.name()));
+        for (InstrumentEntry entry : cut.decodeInstrumentEntries()) {
+            instrumentIndexer.addKey(entry.instrument().id());
+            instruments.add(new InstrumentEntry(entry.instrument(), shareValue(sharedAttributes, entry.attributes())));
+        }
+    }
+
+    public void loadSlices(CutContents cut) {
+        for (List<AccountRows> slice : IntStream.rangeClosed(cut.getSlices().first(), cut.getSlices().last())
+                .parallel()
+                .mapToObj(slice -> decodeSlice(cut, slice))
+                .toList()) {
+            slice.forEach(this::addAccount);
+        }
+    }
+
+    public List<AccountRows> getAccounts() {
+        return accounts;
+    }
+
+    public List<InstrumentEntry> getInstruments() {
+        return instruments;
+    }
+
+    public long getRowCount() {
+        return rowCount;
+    }
+
+    public List<Field> listFields() {
+        return List.copyOf(fieldsByName.values());
+    }
+
+    public @Nullable Field findField(String name) {
+        return fieldsByName.get(Field.normalizeName(name));
+    }
+
+    /** Throws {@link InvalidSelectionException} for an unknown name. */
+    public Field getField(String name) {
+        Field field = findField(name);
+        if (field == null) {
+            throw new InvalidSelectionException("no attribute is named '" + name + "'; expected one of "
+                    + String.join(", ", fieldsByName.keySet()));
+        }
+        return field;
+    }
+
+    /** Returns {@link KeyIndexer#NO_INDEX} for an undefined account. */
+    public int findAccountIndex(int accountId) {
+        return accountIndexer.findIndex(accountId);
+    }
+
+    /** Returns the currencies of the rows that have a balance or, without any, those of all instruments. */
+    public Set<String> listCurrencies() {
+        boolean[] hasBalance = new boolean[instruments.size()];
+        accounts.parallelStream().forEach(account -> {
+            for (int row = 0; row < account.getRowCount(); row++) {
+                if (!hasBalance[account.getInstrument(row)]
+                        && (account.getQuantity(row) | account.getCashHigh(row) | account.getCashLow(row)) != 0) {
+                    hasBalance[account.getInstrument(row)] = true;
+                }
+            }
+        });
+        boolean isFlat = IntStream.range(0, hasBalance.length).noneMatch(index -> hasBalance[index]);
+        return IntStream.range(0, hasBalance.length)
+                .filter(index -> isFlat || hasBalance[index])
+                .mapToObj(index -> instruments.get(index).instrument().currency())
+                .collect(Collectors.toSet());
+    }
+
+    public void putInstrument(Instrument instrument) {
+        int index = instrumentIndexer.addKey(instrument.id());
+        if (index == instruments.size()) {
+            instruments.add(new InstrumentEntry(instrument, Attributes.NONE));
+        } else {
+            instruments.set(index, new InstrumentEntry(instrument, instruments.get(index).attributes()));
+        }
+    }
+
+    /** Returns the account's index. */
+    public int putAccount(Account account) {
+        int index = findAccountIndex(account.id());
+        if (index == KeyIndexer.NO_INDEX) {
+            addAccount(new AccountRows(shareDesk(account), Attributes.NONE));
+            return accounts.size() - 1;
+        }
+        accounts.get(index).account = shareDesk(account);
+        return index;
+    }
+
+    public void setAttributes(SetAttributes command) {
+        command.getNames().forEach(name -> defineAttribute(command.getOwner(), name));
+        command.forEachChange((changes, id) -> {
+            if (command.getOwner() == AttributeOwner.ACCOUNT) {
+                AccountRows account = accounts.get(accountIndexer.findIndex(id));
+                account.attributes = shareValue(sharedAttributes, account.attributes.withChanges(changes));
+            } else {
+                int index = instrumentIndexer.findIndex(id);
+                InstrumentEntry entry = instruments.get(index);
+                Attributes merged = shareValue(sharedAttributes, entry.attributes().withChanges(changes));
+                instruments.set(index, new InstrumentEntry(entry.instrument(), merged));
+            }
+        });
+    }
+
+    public void applyChange(RowChange change, RowObserver observer) {
+        int accountIndex = accountIndexer.findIndex(change.accountId());
+        int instrumentIndex = instrumentIndexer.findIndex(change.instrumentId());
+        if (accountIndex == KeyIndexer.NO_INDEX || instrumentIndex == KeyIndexer.NO_INDEX) {
+            throw new IllegalStateException("the change stream has " + change + " of an undefined account or instrument");
+        }
+        AccountRows account = accounts.get(accountIndex);
+        int row = account.findRow(instrumentIndex);
+        if (row >= 0) {
+            observer.onRow(accountIndex, row, false);
+        } else {
+            row = ~row;
+            account.insertRow(row, instrumentIndex);
+            rowCount++;
+        }
+        if (change.removed()) {
+            account.removeRow(row);
+            rowCount--;
+        } else {
+            addChange(account, row, change, instruments.get(instrumentIndex).instrument());
+            observer.onRow(accountIndex, row, true);
+        }
+    }
+
+    /** Passes each account's index to one of several workers, which run in parallel, and returns them. */
+    public <T extends IntConsumer> List<T> scanAccounts(Supplier<T> workerFactory) {
+        long workerCount = Math.min(ForkJoinPool.getCommonPoolParallelism(), rowCount / MIN_ROWS_PER_WORKER) + 1;
+        AtomicInteger nextIndex = new AtomicInteger();
+        return IntStream.range(0, (int) workerCount)
+                .parallel()
+                .mapToObj(unused -> {
+                    T worker = workerFactory.get();
+                    for (int start; (start = nextIndex.getAndAdd(ACCOUNTS_PER_BLOCK)) < accounts.size(); ) {
+                        int end = Math.min(accounts.size(), start + ACCOUNTS_PER_BLOCK);
+                        for (int index = start; index < end; index++) {
+                            worker.accept(index);
+                        }
+                    }
+                    return worker;
+                })
+                .toList();
+    }
+
+    private static void addChange(AccountRows account, int row, RowChange change, Instrument instrument) {
+        long quantity = change.quantity().movePointRight(instrument.quantityScale()).longValue();
+        BigDecimal cash = change.cash().movePointRight(instrument.getCashScale());
+        long cashLow = cash.longValue();
+        long cashHigh = cash.precision() <= Decimals.MAX_SCALE
+                ? cashLow >> 63
+                : cash.toBigIntegerExact().shiftRight(Long.SIZE).longValue();
+        account.addAmounts(row, quantity, cashHigh, cashLow);
+    }
+
+    /** The cluster numbers the names of each kind in the order of their first use. */
+    private void defineAttribute(AttributeOwner owner, String name) {
+        long index = fieldsByName.values().stream()
+                .filter(field -> field.owner() == owner && field.attributeIndex() >= 0)
+                .count();
+        fieldsByName.putIfAbsent(name, new Field(name, owner, (int) index));
+    }
+
+    private void addAccount(AccountRows account) {
+        accountIndexer.addKey(account.account.id());
+        accounts.add(account);
+        rowCount += account.getRowCount();
+    }
+
+    private List<AccountRows> decodeSlice(CutContents cut, int slice) {
+        List<AccountRows> decoded = cut.decodeSliceAccounts(slice).stream()
+                .map(entry -> new AccountRows(shareDesk(entry.account()), shareValue(sharedAttributes, entry.attributes())))
+                .toList();
+        RowBatch rows = new RowBatch();
+        int accountIndex = 0;
+        for (int chunkIndex = 0; chunkIndex < cut.getSliceChunkCount(slice); chunkIndex++) {
+            cut.decodeSliceChunk(slice, chunkIndex, rows);
+            for (int start = 0; start < rows.getRowCount(); ) {
+                while (decoded.get(accountIndex).account.id() != rows.getAccountId(start)) {
+                    accountIndex++;
+                }
+                start = appendRows(decoded.get(accountIndex), rows, start);
+            }
+        }
+        return decoded;
+    }
+
+    /** Appends the rows of {@code account} from {@code start} on, and returns their end. */
+    private int appendRows(AccountRows account, RowBatch rows, int start) {
+        int end = start;
+        while (end < rows.getRowCount() && rows.getAccountId(end) == account.account.id()) {
+            end++;
+        }
+        account.reserveRows(end - start);
+        for (int source = start; source < end; source++) {
+            int row = account.getRowCount();
+            account.insertRow(row, instrumentIndexer.findIndex(rows.getInstrumentId(source)));
+            account.addAmounts(row, rows.getQuantity(source), rows.getCashHigh(source), rows.getCashLow(source));
+        }
+        return end;
+    }
+
+    private Account shareDesk(Account account) {
+        return new Account(account.id(), account.name(), shareValue(sharedDesks, account.desk()));
+    }
+
+    private static <T> T shareValue(Map<T, T> shared, T value) {
+        T existing = shared.get(value);
+        if (existing == null && shared.size() < MAX_SHARED_COUNT) {
+            shared.put(value, value);
+        }
+        return existing == null ? value : existing;
+    }
+}

@@ -1,0 +1,94 @@
+package io.ruthven.monitor.book;
+
+import java.math.BigDecimal;
+import io.ruthven.risk.valuation.ExactFactors;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.ruthven.risk.valuation.RowSums;
+
+/** The exact sums of a changing set of rows under one {@link Valuation}. */
+public final class Totals {
+    private final Valuation valuation;
+    private final RowSums sums;
+    private final ExactFactors.@Nullable Sum quantity;
+    private long rowCount;
+    private long unvaluedRowCount;
+
+    public Totals(Valuation valuation, boolean sumsQuantity) {
+        this.valuation = valuation;
+        sums = new RowSums(valuation.unitValues);
+        quantity = sumsQuantity ? valuation.quantityUnits.startSum() : null;
+    }
+
+    public void addRow(AccountRows account, int row) {
+        int instrument = account.getInstrument(row);
+        sums.addRow(instrument, account.getQuantity(row), account.getCashHigh(row), account.getCashLow(row));
+        rowCount++;
+        unvaluedRowCount += valuation.lacksInput(account, row) ? 1 : 0;
+        if (quantity != null) {
+            quantity.addProduct(account.getQuantity(row), instrument);
+        }
+    }
+
+    public void removeRow(AccountRows account, int row) {
+        int instrument = account.getInstrument(row);
+        sums.removeRow(instrument, account.getQuantity(row), account.getCashHigh(row), account.getCashLow(row));
+        rowCount--;
+        unvaluedRowCount -= valuation.lacksInput(account, row) ? 1 : 0;
+        if (quantity != null) {
+            // The lowest quantity has no negation.
+            quantity.addProduct(~account.getQuantity(row), instrument);
+            quantity.addProduct(1, instrument);
+        }
+    }
+
+    /** Replaces the sums by those of {@code account}. Requires totals without a quantity. */
+    public void setAccount(AccountRows account) {
+        sums.clear();
+        rowCount = 0;
+        unvaluedRowCount = 0;
+        for (int row = 0; row < account.getRowCount(); row++) {
+            addRow(account, row);
+        }
+    }
+
+    public void addTotals(Totals other) {
+        sums.addSums(other.sums);
+        rowCount += other.rowCount;
+        unvaluedRowCount += other.unvaluedRowCount;
+        if (quantity != null) {
+            quantity.addSum(Objects.requireNonNull(other.quantity));
+        }
+    }
+
+    public boolean hasRows() {
+        return rowCount > 0;
+    }
+
+    public boolean isValued() {
+        return unvaluedRowCount == 0;
+    }
+
+    public RowSums getSums() {
+        return sums;
+    }
+
+    public BigDecimal computeQuantity() {
+        return Objects.requireNonNull(quantity).toBigDecimal();
+    }
+
+    /** {@code baseline} is the profit of the same accounts at the last end of day, or null if that is unknown. */
+    public Figures computeFigures(@Nullable BigDecimal baseline) {
+        if (!isValued()) {
+            return new Figures(rowCount, unvaluedRowCount, null, null, null, null);
+        }
+        BigDecimal profit = sums.computeProfit();
+        return new Figures(
+                rowCount,
+                0,
+                profit,
+                baseline == null ? null : profit.subtract(baseline),
+                sums.computeGrossExposure(),
+                sums.computeNetExposure());
+    }
+}
