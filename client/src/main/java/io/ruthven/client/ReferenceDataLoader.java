@@ -43,15 +43,19 @@ public final class ReferenceDataLoader {
      */
     public static CompletableFuture<Result> loadMarks(
             RuthvenClient client, MarksVersion version, String baseVersion, @Nullable OffsetDateTime asOf) {
-        return submitAll(client, version.toCommands(baseVersion, asOf).stream()).thenApply(results -> {
-            Result commit = results.get(results.size() - 1);
-            return commit.reason() == Reason.MARKS_INCOMPLETE
-                    ? results.stream()
-                            .filter(result -> !result.isSuccess())
-                            .findFirst()
-                            .orElse(commit)
-                    : commit;
-        });
+        return submitAll(client, version.toCommands(baseVersion, asOf).stream())
+                .thenApply(ReferenceDataLoader::selectMarksResult);
+    }
+
+    /** Internal: returns the result of a version, given those of {@link MarksVersion#toCommands}. */
+    public static Result selectMarksResult(List<Result> results) {
+        Result commit = results.get(results.size() - 1);
+        return commit.reason() == Reason.MARKS_INCOMPLETE
+                ? results.stream()
+                        .filter(result -> !result.isSuccess())
+                        .findFirst()
+                        .orElse(commit)
+                : commit;
     }
 
     /** Returns the marks that a cut at the answer's position would have. */

@@ -41,7 +41,11 @@ final class ChangesEndpoint {
     private static ChangeSubscription parseSubscription(ApiCall call) {
         long afterPosition = call.findParameter("after", 0, Long.MAX_VALUE)
                 .orElseThrow(() -> ApiException.ofBadRequest("parameter after is missing"));
-        return ChangeSubscription.after(afterPosition)
+        String reference = call.findParameter("reference").orElse("false");
+        if (!reference.equals("true") && !reference.equals("false")) {
+            throw ApiException.ofBadRequest("parameter reference must be true or false, not '" + reference + "'");
+        }
+        ChangeSubscription rows = ChangeSubscription.after(afterPosition)
                 .until(call.findParameter("until", afterPosition + 1, Long.MAX_VALUE)
                         .orElse(ChangeSubscription.UNBOUNDED))
                 .withRows(
@@ -51,5 +55,6 @@ final class ChangesEndpoint {
                         ReferenceLookup.resolveParameter(
                                         call, "instrument_id", "symbol", ReferenceLookup::indexInstruments)
                                 .orElse(0));
+        return reference.equals("true") ? rows.withReference() : rows;
     }
 }

@@ -49,6 +49,7 @@ public final class HttpService implements AutoCloseable {
                         ChangesEndpoint::getChanges,
                         "after",
                         "until",
+                        "reference",
                         "account_id",
                         "account_name",
                         "instrument_id",
@@ -77,6 +78,8 @@ public final class HttpService implements AutoCloseable {
                         "min_term")
                 .addRoute(
                         "GET", "/v1/cuts", CutEndpoints::listCuts, "limit", "max_position", "min_position", "min_term")
+                .addRoute("GET", "/v1/marks", MarksEndpoint::getMarks, "min_position", "min_term")
+                .addRoute("POST", "/v1/marks", MarksEndpoint::postMarks, "min_position", "min_term")
                 .addRoute("POST", "/v1/attributes", AttributeEndpoint::setAttributes, "min_position", "min_term")
                 .addRoute("POST", "/v1/cuts", CutEndpoints::createCut, "min_position", "min_term")
                 .addRoute("POST", "/v1/snapshots", SnapshotEndpoint::createSnapshot, "min_position", "min_term")

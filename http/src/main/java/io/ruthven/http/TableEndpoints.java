@@ -30,7 +30,7 @@ final class TableEndpoints {
         "client_id", "sequence", "first_row", "dry_run", "min_position", "min_term"
     };
 
-    private record Decisions(List<Result> results, Watermark watermark) {}
+    record Decisions(List<Result> results, Watermark watermark) {}
 
     private TableEndpoints() {}
 
@@ -87,7 +87,7 @@ final class TableEndpoints {
      * Sends each submission after the results of the previous one, so that concurrent attempts of one request keep the
      * order. None acknowledges an earlier one, because a retry of the request resends them all. A dry run has no results.
      */
-    private static Decisions submitCommands(ApiCall call, ClientSequence sequence, List<Command> commands) {
+    static Decisions submitCommands(ApiCall call, ClientSequence sequence, List<Command> commands) {
         if (call.findParameter("dry_run", 0, 1).orElse(0L) == 1) {
             return new Decisions(List.of(), call.verifyHistory());
         }

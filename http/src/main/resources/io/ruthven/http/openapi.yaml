@@ -88,6 +88,7 @@ paths:
       parameters:
         - {name: after, in: query, required: true, description: Exclusive., schema: {type: integer, minimum: 0}}
         - {name: until, in: query, description: Inclusive and above `after`., schema: {type: integer}}
+        - {name: reference, in: query, description: Adds reference data and marks., schema: {type: boolean, default: false}}
         - {name: account_name, in: query, description: Replaces account_id., schema: {type: string}}
         - {name: symbol, in: query, description: Replaces instrument_id., schema: {type: string}}
         - {name: account_id, in: query, schema: {$ref: "#/components/schemas/Id"}}
@@ -131,6 +132,70 @@ paths:
       responses:
         "200":
           description: One result per fill; the members of a group share theirs
+          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "307": {$ref: "#/components/responses/NotLeader"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/marks:
+    parameters:
+      - $ref: "#/components/parameters/ClusterId"
+      - $ref: "#/components/parameters/MinPosition"
+      - $ref: "#/components/parameters/MinTerm"
+    get:
+      summary: The live marks, in the units of the quantities
+      responses:
+        "200":
+          description: What a cut at position would have
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  position: {type: integer}
+                  term: {type: integer}
+                  first_position: {type: integer, description: The marks have been the same since this position.}
+                  marks_version: {type: string, description: Empty if there are no marks.}
+                  as_of: {type: [string, "null"], format: date-time}
+                  exchange_rates: {type: array, items: {type: object}}
+                  marks: {type: array, items: {type: object}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Loads an immutable version of marks. For market data feeds and administrators
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [marks_version, as_of]
+              properties:
+                marks_version: {type: string}
+                base: {type: string, description: Supplies the marks and rates that this version omits.}
+                as_of: {type: string, description: A time with an offset or the word now.}
+                marks:
+                  type: array
+                  items:
+                    type: object
+                    additionalProperties: false
+                    required: [mark]
+                    properties:
+                      instrument_id: {$ref: "#/components/schemas/Id"}
+                      symbol: {type: string, description: Replaces instrument_id.}
+                      mark: {type: [string, number]}
+                exchange_rates:
+                  type: array
+                  maxItems: 100
+                  items:
+                    type: object
+                    additionalProperties: false
+                    required: [from_currency, to_currency, rate]
+                    properties:
+                      from_currency: {type: string}
+                      to_currency: {type: string}
+                      rate: {type: [string, number]}
+      responses:
+        "200":
+          description: One result for the version
           content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
         "307": {$ref: "#/components/responses/NotLeader"}
         default: {$ref: "#/components/responses/Error"}

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -327,6 +328,45 @@ class HttpApiTest {
             assertThat(cut.decodeAccountEntries().get(0).attributes().entries())
                     .containsExactly(new Attributes.Entry(0, "Ltd"));
         }
+    }
+
+    @Test
+    void marketDataLoadsMarksAndReadsNoPosition() throws Exception {
+        Curl feed = cluster.issueCredential(new Principal("feed", Role.MARKET_DATA));
+        String body = """
+                {"marks_version": "tick", "as_of": "now", "marks": [{"symbol": "A", "mark": 50.250}],
+                 "exchange_rates": [{"from_currency": "eur", "to_currency": "USD", "rate": "1.08"}]}""";
+        reader.postJson(1, "/v1/marks", body).assertError(403, "forbidden");
+        feed.postJson(1, "/v1/marks", body.replace("\"A\"", "\"Z\"")).assertError(400, "marks[0]");
+        feed.postJson(1, "/v1/marks", body.replace("now", "2026-03-02")).assertError(400, "as_of '2026-03-02'");
+        feed.postJson(1, "/v1/marks", body.replace("250}", "25}, {\"instrument_id\": 1, \"mark\": 51}"))
+                .assertError(400, "an earlier row has the mark 50.25");
+
+        List<JsonNode> answers = new ArrayList<>();
+        for (String request : List.of(body, body, body.replace("50.250", "51"))) {
+            answers.add(feed.postJson(findFollower(), "/v1/marks", request)
+                    .getJson()
+                    .at("/results/0"));
+        }
+
+        assertThat(answers)
+                .extracting(result -> result.get("status").asString())
+                .containsExactly("applied", "duplicate", "conflict");
+        long position = answers.get(0).get("position").asLong();
+        JsonNode live = feed.sendRequest(2, "/v1/marks").getJson();
+        assertThat(live.get("first_position").asLong()).isEqualTo(position);
+        assertThat(live.toString()).contains("{\"instrument_id\":1,\"mark\":\"50.25\"}", "\"from_currency\":\"EUR\"");
+        String changes = "/v1/changes?after=" + (position - 1) + "&until=" + position;
+        assertThat(reader.sendRequest(1, changes).body()).isEmpty();
+        assertThat(Curl.parseJson(reader.sendRequest(1, changes + "&reference=true")
+                                .body())
+                        .at("/reference/0/type")
+                        .asString())
+                .isEqualTo("marks_version");
+        for (String path : List.of(changes, "/v1/positions?account_id=1", "/v1/account?account=1", "/v1/cuts")) {
+            feed.sendRequest(1, path).assertError(403, "forbidden");
+        }
+        feed.postJson(1, "/v1/fills", formatBody(formatFill("feed", 1, ""))).assertError(403, "forbidden");
     }
 
     @Test

@@ -1,44 +1,44 @@
 package io.ruthven.monitor;
 
-import java.util.Arrays;
-import io.ruthven.protocol.command.AttributeOwner;
-import io.ruthven.monitor.book.Book;
+import io.ruthven.client.ReferenceDataLoader;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.Versioned;
 import io.ruthven.client.changes.ChangeEvent;
-import java.util.stream.Collectors;
-import io.ruthven.protocol.command.Command;
-import io.ruthven.protocol.command.CommitDatedMarks;
-import io.ruthven.protocol.command.CommitMarks;
-import io.ruthven.protocol.cut.Cut;
-import io.ruthven.protocol.cut.CutHeader;
-import java.util.EnumMap;
-import java.util.EnumSet;
-import io.ruthven.protocol.EpochMicros;
+import io.ruthven.monitor.book.Book;
 import io.ruthven.monitor.book.Field;
 import io.ruthven.monitor.book.Figures;
 import io.ruthven.monitor.book.GroupScan;
-import java.time.Instant;
+import io.ruthven.monitor.book.Valuation;
 import io.ruthven.monitor.limit.LimitReading;
 import io.ruthven.monitor.limit.LimitStatus;
 import io.ruthven.monitor.limit.LimitTracker;
 import io.ruthven.monitor.limit.LimitsFile;
-import java.util.List;
-import io.ruthven.protocol.wire.LiveMarks;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.ruthven.risk.valuation.Prices;
+import io.ruthven.protocol.EpochMicros;
+import io.ruthven.protocol.command.AttributeOwner;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CommitDatedMarks;
+import io.ruthven.protocol.command.CommitMarks;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
-import io.ruthven.client.ReferenceDataLoader;
 import io.ruthven.protocol.command.Reversal;
-import io.ruthven.protocol.history.RowChange;
-import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.command.SetAttributes;
-import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.protocol.command.Split;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutHeader;
+import io.ruthven.protocol.history.RowChange;
+import io.ruthven.protocol.slice.SliceRange;
+import io.ruthven.protocol.wire.LiveMarks;
+import io.ruthven.risk.valuation.Prices;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
-import io.ruthven.monitor.book.Valuation;
-import io.ruthven.client.Versioned;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A book that follows the change stream, with its marks and limits. It checks the limits after each position at which it
@@ -96,7 +96,9 @@ public final class BookFollower {
     }
 
     static Cut createCut(RuthvenClient client, SliceRange slices) {
-        return client.getCutClient().createCut("monitor-" + UUID.randomUUID(), "", slices).join();
+        return client.getCutClient()
+                .createCut("monitor-" + UUID.randomUUID(), "", slices)
+                .join();
     }
 
     public long getPosition() {
@@ -169,9 +171,11 @@ public final class BookFollower {
             nextMissingInputCheckNs = System.nanoTime() + MISSING_INPUT_INTERVAL_NS;
         }
         Map<LimitStatus, Integer> counts = new EnumMap<>(LimitStatus.class);
-        EnumSet.range(LimitStatus.OK, LimitStatus.BREACH).forEach(status -> counts.put(status, limits.countLimits(status)));
+        EnumSet.range(LimitStatus.OK, LimitStatus.BREACH)
+                .forEach(status -> counts.put(status, limits.countLimits(status)));
         Map<Boolean, List<String>> fieldNames = book.listFields().stream()
-                .collect(Collectors.partitioningBy(Field::isOfAccounts, Collectors.mapping(Field::name, Collectors.toList())));
+                .collect(Collectors.partitioningBy(
+                        Field::isOfAccounts, Collectors.mapping(Field::name, Collectors.toList())));
         long asOfMicros = marks.value().asOfMicros();
         return new BookSummary(
                 position,
@@ -200,7 +204,8 @@ public final class BookFollower {
                 limits.indexInstruments();
             }
             if (valuation == null) {
-                valuation = new Valuation(book, new Prices(marks.value().marks(), marks.value().exchangeRates(), currency));
+                valuation = new Valuation(
+                        book, new Prices(marks.value().marks(), marks.value().exchangeRates(), currency));
             }
             limits.revalueCells(valuation);
         }
@@ -216,7 +221,8 @@ public final class BookFollower {
             }
             limits.attachAccount(book.putAccount(put.account()));
         } else if (command instanceof SetAttributes change && change.getOwner() == AttributeOwner.ACCOUNT) {
-            int[] indexes = change.streamIds().distinct().map(book::findAccountIndex).toArray();
+            int[] indexes =
+                    change.streamIds().distinct().map(book::findAccountIndex).toArray();
             Arrays.stream(indexes).forEach(limits::detachAccount);
             book.setAttributes(change);
             Arrays.stream(indexes).forEach(limits::attachAccount);

@@ -1,8 +1,8 @@
 package io.ruthven.monitor;
 
 import io.ruthven.monitor.book.Figures;
-import java.time.Instant;
 import io.ruthven.monitor.limit.LimitStatus;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

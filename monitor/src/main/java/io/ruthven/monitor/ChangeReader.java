@@ -1,19 +1,19 @@
 package io.ruthven.monitor;
 
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
+import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.changes.ChangeBatch;
 import io.ruthven.client.changes.ChangeStream;
 import io.ruthven.client.changes.ChangeSubscription;
+import io.ruthven.protocol.wire.RequestFailedException;
+import java.util.Objects;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.ruthven.protocol.wire.RequestFailedException;
-import io.ruthven.client.RuthvenClient;
-import java.util.function.Supplier;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the change stream ahead on a thread of its own, through any outage, and tells how current each batch is. */
 final class ChangeReader implements AutoCloseable {
@@ -24,7 +24,7 @@ final class ChangeReader implements AutoCloseable {
 
     private static final long RETRY_DELAY_MS = 100;
 
-    /** @param currentAtNs the batch includes every command that its replica had applied at this {@link System#nanoTime} */
+    /** The batch includes every command that its replica had applied at the {@link System#nanoTime} {@code currentAtNs}. */
     record TimedBatch(ChangeBatch batch, long currentAtNs) {}
 
     private final RuthvenClient client;
@@ -45,7 +45,8 @@ final class ChangeReader implements AutoCloseable {
     ChangeReader(RuthvenClient client, long afterPosition, long currentAtNs) {
         this.client = client;
         this.currentAtNs = currentAtNs;
-        stream = client.getHistoryClient().openChangeStream(ChangeSubscription.after(afterPosition).withReference());
+        stream = client.getHistoryClient()
+                .openChangeStream(ChangeSubscription.after(afterPosition).withReference());
         thread.setDaemon(true);
         thread.start();
     }

@@ -1,22 +1,21 @@
 package io.ruthven.monitor;
 
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.monitor.BaselineSource.Baseline;
 import io.ruthven.monitor.book.AccountBaselines;
 import io.ruthven.monitor.book.Book;
-import io.ruthven.protocol.command.Command;
-import java.util.concurrent.CompletableFuture;
-import io.ruthven.protocol.cut.Cut;
-import io.ruthven.protocol.cut.CutHeader;
 import io.ruthven.monitor.limit.LimitTracker;
-import org.jspecify.annotations.Nullable;
+import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.PinEndOfDay;
-import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.command.Reversal;
-import io.ruthven.client.RuthvenClient;
-import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.protocol.command.Split;
-
-import io.ruthven.monitor.BaselineSource.Baseline;
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutHeader;
+import io.ruthven.protocol.slice.SliceRange;
+import io.ruthven.protocol.wire.RequestFailedException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Recomputes the baseline of the day's profit in the background, after each command that can change it. */
 final class DailyBaseline {
@@ -95,8 +94,12 @@ final class DailyBaseline {
             applyTo(limits);
         }
         if (changePosition > 0 && computation == null && System.nanoTime() - nextStartNs >= 0) {
-            computation = CompletableFuture.supplyAsync(this::computeBaseline, task -> Monitor.startThread("monitor-baseline", task))
-                    .exceptionally(e -> new Outcome(0, new Baseline(null, RequestFailedException.fromCause(e).getMessage())));
+            computation = CompletableFuture.supplyAsync(
+                            this::computeBaseline, task -> Monitor.startThread("monitor-baseline", task))
+                    .exceptionally(e -> new Outcome(
+                            0,
+                            new Baseline(
+                                    null, RequestFailedException.fromCause(e).getMessage())));
         }
     }
 

@@ -1,12 +1,12 @@
 package io.ruthven.monitor;
 
-import java.time.Instant;
 import io.ruthven.monitor.limit.LimitReading;
 import io.ruthven.monitor.limit.LimitStatus;
+import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeUnit;
 
 /** The newest changes of status, numbered from 0. A slow reader never delays the writer, but loses its position. Thread-safe. */
 public final class EventLog {

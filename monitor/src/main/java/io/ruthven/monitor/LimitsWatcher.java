@@ -1,16 +1,16 @@
 package io.ruthven.monitor;
 
-import java.util.Arrays;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.util.function.Consumer;
 import io.ruthven.csv.CsvOptions;
-import java.nio.file.Files;
-import java.io.IOException;
 import io.ruthven.monitor.limit.LimitsFile;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the limits file again whenever it has changed and then stayed the same, so a half-written file is not applied. */
 final class LimitsWatcher {
@@ -49,7 +49,8 @@ final class LimitsWatcher {
         List<?> version = readVersion();
         unchangedCount = version.equals(observedVersion) ? unchangedCount + 1 : 0;
         observedVersion = version;
-        if (unchangedCount != STABLE_POLL_COUNT && (error == null || unchangedCount % RETRY_POLL_COUNT != RETRY_POLL_COUNT - 1)) {
+        if (unchangedCount != STABLE_POLL_COUNT
+                && (error == null || unchangedCount % RETRY_POLL_COUNT != RETRY_POLL_COUNT - 1)) {
             return;
         }
         try {

@@ -1,26 +1,26 @@
 package io.ruthven.monitor;
 
-import java.util.function.BiFunction;
-import java.math.BigDecimal;
+import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.changes.ChangeEvent;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.time.Duration;
-import io.ruthven.protocol.wire.ErrorCode;
-import java.util.concurrent.ExecutionException;
-import java.util.function.Function;
-import java.time.Instant;
 import io.ruthven.monitor.limit.LimitReading;
 import io.ruthven.monitor.limit.LimitsFile;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
-import io.ruthven.client.RuthvenClient;
-import java.util.function.Supplier;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a book, its figures and its limits current, and loads a new cut whenever the stream cannot continue. Thread-safe. */
 public final class Monitor implements AutoCloseable {
@@ -71,7 +71,9 @@ public final class Monitor implements AutoCloseable {
         this.baselineFactory = baselineFactory;
         this.log = log;
         currency = settings.currency();
-        watcher = settings.limitsFile() == null ? null : new LimitsWatcher(settings.limitsFile(), settings.csvOptions(), log);
+        watcher = settings.limitsFile() == null
+                ? null
+                : new LimitsWatcher(settings.limitsFile(), settings.csvOptions(), log);
         limitsFile = watcher == null ? LimitsFile.EMPTY : watcher.readLimits();
     }
 
@@ -124,15 +126,18 @@ public final class Monitor implements AutoCloseable {
      * @throws RequestFailedException if the book is not available in time
      */
     public <T> Answer<T> readBook(Object key, Function<BookFollower, T> task) throws InterruptedException {
-        CompletableFuture<Answer<T>> result =
-                tasks.addTask(key, follower -> new Answer<>(task.apply(follower), publishSummary(follower), currentAtNs));
+        CompletableFuture<Answer<T>> result = tasks.addTask(
+                key, follower -> new Answer<>(task.apply(follower), publishSummary(follower), currentAtNs));
         try {
             try {
                 return result.get(published.summary() == null ? 0 : TASK_TIMEOUT_MS, TimeUnit.MILLISECONDS);
             } catch (TimeoutException e) {
                 MonitorStatus status = getStatus();
-                tasks.failTask(key, new RequestFailedException(
-                        ErrorCode.UNAVAILABLE, "the monitor has no figures now; its state is " + status.state()));
+                tasks.failTask(
+                        key,
+                        new RequestFailedException(
+                                ErrorCode.UNAVAILABLE,
+                                "the monitor has no figures now; its state is " + status.state()));
                 return result.get();
             }
         } catch (ExecutionException e) {
@@ -197,7 +202,8 @@ public final class Monitor implements AutoCloseable {
                 if (timed != null) {
                     applyBatch(follower, timed);
                 }
-                follower.finishBatch(timed == null ? follower.getPosition() : timed.batch().position());
+                follower.finishBatch(
+                        timed == null ? follower.getPosition() : timed.batch().position());
                 serveReaders(follower);
             }
         } finally {
@@ -240,9 +246,12 @@ public final class Monitor implements AutoCloseable {
 
     private void sampleProfit(BookSummary summary, long nowNs) {
         BigDecimal profit = summary.firm().profit();
-        if (nowNs - nextSampleNs >= 0 && profit != null && nowNs - currentAtNs <= settings.maxLag().toNanos()) {
+        if (nowNs - nextSampleNs >= 0
+                && profit != null
+                && nowNs - currentAtNs <= settings.maxLag().toNanos()) {
             nextSampleNs = nowNs + SAMPLE_INTERVAL_NS;
-            history.addSample(new ProfitHistory.Sample(Instant.now(), summary.position(), profit, summary.firm().profitSinceEod()));
+            history.addSample(new ProfitHistory.Sample(
+                    Instant.now(), summary.position(), profit, summary.firm().profitSinceEod()));
         }
     }
 
@@ -260,7 +269,8 @@ public final class Monitor implements AutoCloseable {
     private void installLimits(LimitsFile file) {
         try {
             readBook(new Object(), follower -> {
-                follower.replaceLimits(file, settings.allowsUnknownKeys(), follower.getLimits().saveStatuses());
+                follower.replaceLimits(
+                        file, settings.allowsUnknownKeys(), follower.getLimits().saveStatuses());
                 limitsFile = file;
                 return file;
             });
@@ -278,7 +288,8 @@ public final class Monitor implements AutoCloseable {
         RequestFailedException failure = loadFailure;
         if (changes != null && changes.measureSilenceNs() > settings.maxLag().toNanos()) {
             long seconds = TimeUnit.NANOSECONDS.toSeconds(changes.measureSilenceNs());
-            return status.apply(MonitorState.DISCONNECTED, "no replica with a majority has answered for " + seconds + " s");
+            return status.apply(
+                    MonitorState.DISCONNECTED, "no replica with a majority has answered for " + seconds + " s");
         }
         if (summary == null) {
             boolean isUnavailable = changes == null && failure != null && failure.getCode() == ErrorCode.UNAVAILABLE;
@@ -295,12 +306,14 @@ public final class Monitor implements AutoCloseable {
                     MonitorState.STALE_MARKS,
                     summary.marksVersion().isEmpty()
                             ? "the cluster has no marks"
-                            : "marks version '" + summary.marksVersion() + "' is as of " + (marksTime == null ? "an unknown time" : marksTime));
+                            : "marks version '" + summary.marksVersion() + "' is as of "
+                                    + (marksTime == null ? "an unknown time" : marksTime));
         }
         return summary.firm().unvaluedRowCount() > 0
                 ? status.apply(
                         MonitorState.MISSING_MARKS,
-                        summary.firm().unvaluedRowCount() + " rows lack a mark or an exchange rate: " + String.join(", ", summary.missingInputs()))
+                        summary.firm().unvaluedRowCount() + " rows lack a mark or an exchange rate: "
+                                + String.join(", ", summary.missingInputs()))
                 : status.apply(MonitorState.LIVE, null);
     }
 }

@@ -1,11 +1,11 @@
 package io.ruthven.monitor;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.math.BigDecimal;
-import java.util.Deque;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +13,11 @@ import org.jspecify.annotations.Nullable;
 public final class ProfitHistory {
     private static final Duration RETENTION = Duration.ofDays(1);
 
-    public record Sample(Instant time, long position, BigDecimal profit, @Nullable BigDecimal profitSinceEod) {}
+    public record Sample(
+            Instant time,
+            long position,
+            BigDecimal profit,
+            @Nullable BigDecimal profitSinceEod) {}
 
     private final Deque<Sample> samples = new ArrayDeque<>();
 

@@ -1,9 +1,9 @@
 package io.ruthven.monitor;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Passes other threads' reads to the thread that owns the book. They get a quarter of its time, so limits come first. */
@@ -50,6 +50,8 @@ final class TaskQueue {
     }
 
     private synchronized @Nullable Task pollTask() {
-        return tasksByKey.isEmpty() ? null : tasksByKey.remove(tasksByKey.keySet().iterator().next());
+        return tasksByKey.isEmpty()
+                ? null
+                : tasksByKey.remove(tasksByKey.keySet().iterator().next());
     }
 }

@@ -1,13 +1,13 @@
 package io.ruthven.cli.risk;
 
 import io.ruthven.client.Awaiter;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.eod.SplitSidecar;
 import io.ruthven.loadgen.scenario.Baseline;
 import io.ruthven.monitor.BaselineSource;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.risk.report.EndOfDayProfits;
 import java.util.List;
-import io.ruthven.client.RuthvenClient;
-import io.ruthven.eod.SplitSidecar;
 
 /** Gives the monitor the baseline that {@code risk watch} has. */
 public final class MonitorBaseline implements BaselineSource {
@@ -21,8 +21,10 @@ public final class MonitorBaseline implements BaselineSource {
 
     @Override
     public Baseline fetchBaseline(Cut cut, String currency) {
-        EndOfDayBaseline baseline = baselines.fetchBaseline(cut, currency, SplitSidecar.fetchSplits(client, Awaiter.BLOCKING, cut));
+        EndOfDayBaseline baseline =
+                baselines.fetchBaseline(cut, currency, SplitSidecar.fetchSplits(client, Awaiter.BLOCKING, cut));
         EndOfDayProfits profits = baseline.profits();
-        return new Baseline(profits == null ? null : account -> profits.sumProfits(List.of(account)), baseline.unavailableReason());
+        return new Baseline(
+                profits == null ? null : account -> profits.sumProfits(List.of(account)), baseline.unavailableReason());
     }
 }

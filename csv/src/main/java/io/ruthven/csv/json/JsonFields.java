@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -46,15 +47,7 @@ public final class JsonFields implements InputRow {
     /** Above the largest batch of fills. A tree needs about 100 bytes per token, however short its text. */
     private static final int MAX_TOKEN_COUNT = 50_000;
 
-    private static final ObjectReader TREE_READER = JsonMapper.builder(JsonFactory.builder()
-                    .streamReadConstraints(StreamReadConstraints.builder()
-                            .maxTokenCount(MAX_TOKEN_COUNT)
-                            .build())
-                    .build())
-            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS, DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-            .build()
-            .readerFor(JsonNode.class);
+    private static final Map<Integer, ObjectReader> READERS_BY_TOKEN_COUNT = new ConcurrentHashMap<>();
 
     private final JsonNode object;
     private final String path;
@@ -70,8 +63,16 @@ public final class JsonFields implements InputRow {
 
     /** Parses the object in {@code bytes}, which error messages call {@code path}. */
     public static JsonFields parseObject(byte[] bytes, String path) {
+        return parseObject(bytes, path, MAX_TOKEN_COUNT);
+    }
+
+    public static JsonFields parseObject(byte[] bytes, String path, int maxTokenCount) {
         try {
-            return new JsonFields(TREE_READER.readTree(bytes), path);
+            return new JsonFields(
+                    READERS_BY_TOKEN_COUNT
+                            .computeIfAbsent(maxTokenCount, JsonFields::createReader)
+                            .readTree(bytes),
+                    path);
         } catch (StreamConstraintsException e) {
             throw new JsonInputException("the " + path + " exceeds a limit: " + e.getOriginalMessage(), true);
         } catch (NumberFormatException e) {
@@ -79,6 +80,20 @@ public final class JsonFields implements InputRow {
         } catch (JacksonException e) {
             throw new JsonInputException("the " + path + " is not valid JSON: " + e.getOriginalMessage());
         }
+    }
+
+    private static ObjectReader createReader(int maxTokenCount) {
+        return JsonMapper.builder(JsonFactory.builder()
+                        .streamReadConstraints(StreamReadConstraints.builder()
+                                .maxTokenCount(maxTokenCount)
+                                .build())
+                        .build())
+                .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                .enable(
+                        DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS,
+                        DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                .build()
+                .readerFor(JsonNode.class);
     }
 
     public boolean hasField(String name) {
@@ -155,6 +170,12 @@ public final class JsonFields implements InputRow {
                     field.getValue().isNull() ? "" : field.getValue().asString());
         }
         return texts;
+    }
+
+    /** Like {@link #getObjects}, but the array may be empty or absent. */
+    public List<JsonFields> findObjects(String name) {
+        JsonNode array = object.path(name);
+        return array.isMissingNode() || (array.isArray() && array.isEmpty()) ? List.of() : getObjects(name);
     }
 
     public List<JsonFields> getObjects(String name) {

@@ -1,8 +1,8 @@
 package io.ruthven.monitor.book;
 
 import io.ruthven.protocol.command.Account;
-import java.util.Arrays;
 import io.ruthven.protocol.command.Attributes;
+import java.util.Arrays;
 
 /** One account and its rows, in ascending order of instrument index. The rows are contiguous, so a scan reads them in sequence. */
 public final class AccountRows {

@@ -1,32 +1,32 @@
 package io.ruthven.monitor.book;
 
 import io.ruthven.protocol.command.Account;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
 import io.ruthven.protocol.command.AttributeOwner;
 import io.ruthven.protocol.command.Attributes;
-import java.math.BigDecimal;
-import java.util.stream.Collectors;
-import java.util.concurrent.ConcurrentHashMap;
-import io.ruthven.protocol.cut.CutContents;
-import io.ruthven.protocol.number.Decimals;
-import java.util.concurrent.ForkJoinPool;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.SetAttributes;
+import io.ruthven.protocol.cut.CutContents;
 import io.ruthven.protocol.cut.InstrumentEntry;
-import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
 import io.ruthven.protocol.cut.InvalidSelectionException;
+import io.ruthven.protocol.cut.RowBatch;
+import io.ruthven.protocol.history.RowChange;
+import io.ruthven.protocol.number.Decimals;
 import io.ruthven.rows.collection.KeyIndexer;
+import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.ruthven.protocol.cut.RowBatch;
-import io.ruthven.protocol.history.RowChange;
 import java.util.Set;
-import io.ruthven.protocol.command.SetAttributes;
-import java.util.function.Supplier;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** All accounts, instruments and rows at one log position. Accounts and instruments have dense indexes that never change. */
 public final class Book {
@@ -38,8 +38,10 @@ public final class Book {
 
     private static final int ACCOUNTS_PER_BLOCK = 128;
 
-    private final KeyIndexer accountIndexer = new KeyIndexer(ThreadLocalRandom.current().nextLong());
-    private final KeyIndexer instrumentIndexer = new KeyIndexer(ThreadLocalRandom.current().nextLong());
+    private final KeyIndexer accountIndexer =
+            new KeyIndexer(ThreadLocalRandom.current().nextLong());
+    private final KeyIndexer instrumentIndexer =
+            new KeyIndexer(ThreadLocalRandom.current().nextLong());
     private final List<AccountRows> accounts = new ArrayList<>();
     private final List<InstrumentEntry> instruments = new ArrayList<>();
     private final Map<String, Field> fieldsByName = new LinkedHashMap<>();
@@ -63,7 +65,8 @@ public final class Book {
     }
 
     public void loadSlices(CutContents cut) {
-        for (List<AccountRows> slice : IntStream.rangeClosed(cut.getSlices().first(), cut.getSlices().last())
+        for (List<AccountRows> slice : IntStream.rangeClosed(
+                        cut.getSlices().first(), cut.getSlices().last())
                 .parallel()
                 .mapToObj(slice -> decodeSlice(cut, slice))
                 .toList()) {
@@ -129,7 +132,9 @@ public final class Book {
         if (index == instruments.size()) {
             instruments.add(new InstrumentEntry(instrument, Attributes.NONE));
         } else {
-            instruments.set(index, new InstrumentEntry(instrument, instruments.get(index).attributes()));
+            instruments.set(
+                    index,
+                    new InstrumentEntry(instrument, instruments.get(index).attributes()));
         }
     }
 
@@ -153,7 +158,8 @@ public final class Book {
             } else {
                 int index = instrumentIndexer.findIndex(id);
                 InstrumentEntry entry = instruments.get(index);
-                Attributes merged = shareValue(sharedAttributes, entry.attributes().withChanges(changes));
+                Attributes merged =
+                        shareValue(sharedAttributes, entry.attributes().withChanges(changes));
                 instruments.set(index, new InstrumentEntry(entry.instrument(), merged));
             }
         });
@@ -163,7 +169,8 @@ public final class Book {
         int accountIndex = accountIndexer.findIndex(change.accountId());
         int instrumentIndex = instrumentIndexer.findIndex(change.instrumentId());
         if (accountIndex == KeyIndexer.NO_INDEX || instrumentIndex == KeyIndexer.NO_INDEX) {
-            throw new IllegalStateException("the change stream has " + change + " of an undefined account or instrument");
+            throw new IllegalStateException(
+                    "the change stream has " + change + " of an undefined account or instrument");
         }
         AccountRows account = accounts.get(accountIndex);
         int row = account.findRow(instrumentIndex);
@@ -203,7 +210,8 @@ public final class Book {
     }
 
     private static void addChange(AccountRows account, int row, RowChange change, Instrument instrument) {
-        long quantity = change.quantity().movePointRight(instrument.quantityScale()).longValue();
+        long quantity =
+                change.quantity().movePointRight(instrument.quantityScale()).longValue();
         BigDecimal cash = change.cash().movePointRight(instrument.getCashScale());
         long cashLow = cash.longValue();
         long cashHigh = cash.precision() <= Decimals.MAX_SCALE
@@ -228,7 +236,8 @@ public final class Book {
 
     private List<AccountRows> decodeSlice(CutContents cut, int slice) {
         List<AccountRows> decoded = cut.decodeSliceAccounts(slice).stream()
-                .map(entry -> new AccountRows(shareDesk(entry.account()), shareValue(sharedAttributes, entry.attributes())))
+                .map(entry ->
+                        new AccountRows(shareDesk(entry.account()), shareValue(sharedAttributes, entry.attributes())))
                 .toList();
         RowBatch rows = new RowBatch();
         int accountIndex = 0;

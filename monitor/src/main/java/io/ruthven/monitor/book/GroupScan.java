@@ -1,20 +1,20 @@
 package io.ruthven.monitor.book;
 
+import io.ruthven.protocol.command.AttributeOwner;
+import io.ruthven.protocol.cut.InstrumentEntry;
+import io.ruthven.protocol.cut.InvalidSelectionException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import io.ruthven.protocol.command.AttributeOwner;
 import java.util.Collection;
-import java.util.stream.Collectors;
-import java.util.function.Function;
 import java.util.HashMap;
-import io.ruthven.protocol.cut.InstrumentEntry;
-import java.util.function.IntConsumer;
-import io.ruthven.protocol.cut.InvalidSelectionException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Sums the selected rows of a book by the values of some fields. Values that differ only in letter case are one. */
 public final class GroupScan {
@@ -22,6 +22,8 @@ public final class GroupScan {
     private static final int EXCLUDED = -1;
 
     /**
+     * The fields to group by, and the rows to include.
+     *
      * @param conditions by field name, the values of which a row must have one
      */
     public record Request(List<String> fieldNames, Map<String, Set<String>> conditions) {}
@@ -62,7 +64,8 @@ public final class GroupScan {
         }
 
         AccountClass addClass(AccountClass other) {
-            other.totalsByInstrumentClass.forEach((index, totals) -> openTotals(index).addTotals(totals));
+            other.totalsByInstrumentClass.forEach(
+                    (index, totals) -> openTotals(index).addTotals(totals));
             baseline.addSum(other.baseline);
             observeAccount(other.first);
             return this;
@@ -114,7 +117,10 @@ public final class GroupScan {
             accounts.totalsByInstrumentClass.forEach((instrument, totals) -> {
                 total.addTotals(totals);
                 if (!fields.isEmpty()) {
-                    groups.add(new Group(createKey(accounts.first, instrument), totals, hasWholeAccounts ? accounts.baseline : null));
+                    groups.add(new Group(
+                            createKey(accounts.first, instrument),
+                            totals,
+                            hasWholeAccounts ? accounts.baseline : null));
                 }
             });
             checkGroupCount(groups.size());
@@ -138,7 +144,9 @@ public final class GroupScan {
         for (Field field : fields) {
             key.put(
                     field.name(),
-                    field.isOfAccounts() ? field.getValue(account) : field.getValue(book.getInstruments().get(instrument)));
+                    field.isOfAccounts()
+                            ? field.getValue(account)
+                            : field.getValue(book.getInstruments().get(instrument)));
         }
         return key;
     }
@@ -151,7 +159,8 @@ public final class GroupScan {
             if (!matchesConditions(AttributeOwner.INSTRUMENT, field -> field.getValue(entry))) {
                 return EXCLUDED;
             }
-            return firstIndexes.computeIfAbsent(foldValues(AttributeOwner.INSTRUMENT, field -> field.getValue(entry)), key -> index);
+            return firstIndexes.computeIfAbsent(
+                    foldValues(AttributeOwner.INSTRUMENT, field -> field.getValue(entry)), key -> index);
         });
         return classes;
     }
@@ -183,11 +192,13 @@ public final class GroupScan {
         @Override
         public void accept(int accountIndex) {
             AccountRows account = book.getAccounts().get(accountIndex);
-            if (groupCount > MAX_GROUP_COUNT || !matchesConditions(AttributeOwner.ACCOUNT, field -> field.getValue(account))) {
+            if (groupCount > MAX_GROUP_COUNT
+                    || !matchesConditions(AttributeOwner.ACCOUNT, field -> field.getValue(account))) {
                 return;
             }
             AccountClass accounts = classes.computeIfAbsent(
-                    foldValues(AttributeOwner.ACCOUNT, field -> field.getValue(account)), key -> new AccountClass(account));
+                    foldValues(AttributeOwner.ACCOUNT, field -> field.getValue(account)),
+                    key -> new AccountClass(account));
             accounts.observeAccount(account);
             accounts.baseline.addAccount(accountIndex, 1);
             groupCount -= accounts.totalsByInstrumentClass.size();
@@ -196,7 +207,8 @@ public final class GroupScan {
                 if (whole != null) {
                     whole.addRow(account, row);
                 } else if (instrumentClasses[account.getInstrument(row)] != EXCLUDED) {
-                    accounts.openTotals(instrumentClasses[account.getInstrument(row)]).addRow(account, row);
+                    accounts.openTotals(instrumentClasses[account.getInstrument(row)])
+                            .addRow(account, row);
                 }
             }
             groupCount += accounts.totalsByInstrumentClass.size();

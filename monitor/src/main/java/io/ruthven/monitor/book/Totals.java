@@ -1,10 +1,10 @@
 package io.ruthven.monitor.book;
 
-import java.math.BigDecimal;
 import io.ruthven.risk.valuation.ExactFactors;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.ruthven.risk.valuation.RowSums;
+import java.math.BigDecimal;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The exact sums of a changing set of rows under one {@link Valuation}. */
 public final class Totals {

@@ -1,16 +1,16 @@
 package io.ruthven.monitor.book;
 
-import java.math.BigDecimal;
-import io.ruthven.risk.valuation.ExactFactors;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.InstrumentEntry;
 import io.ruthven.protocol.number.Int128;
-import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import io.ruthven.risk.valuation.ExactFactors;
 import io.ruthven.risk.valuation.Prices;
 import io.ruthven.risk.valuation.UnitValues;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The instruments of a book at one set of prices. Immutable. */
 public final class Valuation {
@@ -41,7 +41,8 @@ public final class Valuation {
 
     public Valuation(Book book, Prices prices) {
         this.prices = prices;
-        instruments = book.getInstruments().stream().map(InstrumentEntry::instrument).toList();
+        instruments =
+                book.getInstruments().stream().map(InstrumentEntry::instrument).toList();
         unitValues = new UnitValues(instruments, prices);
         quantityUnits = new ExactFactors(instruments.stream()
                 .map(instrument -> BigDecimal.valueOf(1, instrument.quantityScale()))
@@ -49,7 +50,8 @@ public final class Valuation {
         missingInputs = new byte[instruments.size()];
         IntStream.range(0, missingInputs.length).parallel().forEach(index -> {
             Instrument instrument = instruments.get(index);
-            missingInputs[index] = !prices.hasRate(instrument) ? LACKS_RATE : prices.hasMark(instrument) ? 0 : LACKS_MARK;
+            missingInputs[index] =
+                    !prices.hasRate(instrument) ? LACKS_RATE : prices.hasMark(instrument) ? 0 : LACKS_MARK;
         });
         isComplete = IntStream.range(0, missingInputs.length).allMatch(index -> missingInputs[index] == 0);
     }

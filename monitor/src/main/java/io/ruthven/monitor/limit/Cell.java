@@ -1,11 +1,11 @@
 package io.ruthven.monitor.limit;
 
 import io.ruthven.monitor.book.AccountBaselines;
+import io.ruthven.monitor.book.Totals;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.ruthven.monitor.book.Totals;
+import org.jspecify.annotations.Nullable;
 
 /** A set of rows that has limits, and its sums. */
 final class Cell {

@@ -1,7 +1,7 @@
 package io.ruthven.monitor.limit;
 
-import java.math.BigDecimal;
 import io.ruthven.monitor.book.Field;
+import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package io.ruthven.monitor.limit;
 
+import io.ruthven.risk.valuation.RowSums;
 import java.math.BigDecimal;
 import java.util.Objects;
-import io.ruthven.risk.valuation.RowSums;
 
 /** One limit and its status. A floating-point estimate decides unless it is too close to a level, so the status is exact. */
 final class LimitCheck {
@@ -59,7 +59,8 @@ final class LimitCheck {
             return 0;
         }
         double estimate = estimateValue();
-        return (Double.isNaN(estimate) ? computeValue().doubleValue() : estimate) / Math.max(Double.MIN_NORMAL, limitEstimate);
+        return (Double.isNaN(estimate) ? computeValue().doubleValue() : estimate)
+                / Math.max(Double.MIN_NORMAL, limitEstimate);
     }
 
     private BigDecimal getWarningLevel() {
@@ -68,7 +69,8 @@ final class LimitCheck {
 
     private boolean isValueKnown() {
         return measure == Measure.QUANTITY
-                || (cell.getTotals().isValued() && (measure != Measure.DAILY_LOSS || cell.baseline.findTotal() != null));
+                || (cell.getTotals().isValued()
+                        && (measure != Measure.DAILY_LOSS || cell.baseline.findTotal() != null));
     }
 
     private BigDecimal computeValue() {

@@ -1,12 +1,12 @@
 package io.ruthven.monitor.limit;
 
 import io.ruthven.monitor.book.AccountRows;
-import java.util.ArrayList;
-import java.util.Arrays;
 import io.ruthven.monitor.book.Book;
 import io.ruthven.monitor.book.Field;
-import java.util.HashMap;
 import io.ruthven.protocol.cut.InvalidSelectionException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,9 +16,11 @@ import org.jspecify.annotations.Nullable;
 final class LimitIndex {
     /** The accounts that have one value of one field, or all accounts. */
     static final class AccountSet {
-        @Nullable Cell wholeCell;
+        @Nullable
+        Cell wholeCell;
 
-        @Nullable Map<InstrumentSet, Cell> cellsByInstruments;
+        @Nullable
+        Map<InstrumentSet, Cell> cellsByInstruments;
 
         private boolean hasMember;
     }
@@ -46,7 +48,8 @@ final class LimitIndex {
         this.file = file;
         firmCell = openCell(firm, null);
         file.limits().forEach(limit -> addLimit(limit, currency));
-        setsByAccount = new ArrayList<>(book.getAccounts().parallelStream().map(this::findSets).toList());
+        setsByAccount = new ArrayList<>(
+                book.getAccounts().parallelStream().map(this::findSets).toList());
         indexInstruments();
     }
 
@@ -75,7 +78,8 @@ final class LimitIndex {
         Arrays.setAll(setsByInstrument, index -> {
             List<InstrumentSet> sets = new ArrayList<>();
             instrumentSets.forEach((field, setsByValue) -> {
-                InstrumentSet set = setsByValue.get(Field.foldCase(field.getValue(book.getInstruments().get(index))));
+                InstrumentSet set = setsByValue.get(
+                        Field.foldCase(field.getValue(book.getInstruments().get(index))));
                 if (set != null) {
                     set.hasMember = true;
                     sets.add(set);
@@ -90,9 +94,16 @@ final class LimitIndex {
         String advice = "; pass --allow-unknown-keys if it will be defined later";
         for (Limit limit : file.limits()) {
             Field field = limit.scope().equals(Limit.FIRM) ? null : book.getField(limit.scope());
-            if (field != null && !(field.isOfAccounts() ? openAccountSet(field, limit.key()).hasMember : openInstrumentSet(field, limit.key()).hasMember)) {
+            if (field != null
+                    && !(field.isOfAccounts()
+                            ? openAccountSet(field, limit.key()).hasMember
+                            : openInstrumentSet(field, limit.key()).hasMember)) {
                 throw file.createError(
-                        limit, "key", limit.key(), "no " + (field.isOfAccounts() ? "account" : "instrument") + " has this " + field.name() + advice);
+                        limit,
+                        "key",
+                        limit.key(),
+                        "no " + (field.isOfAccounts() ? "account" : "instrument") + " has this " + field.name()
+                                + advice);
             }
             if (!limit.symbol().isEmpty() && !openInstrumentSet(Field.SYMBOL, limit.symbol()).hasMember) {
                 throw file.createError(limit, "symbol", limit.symbol(), "no instrument has this symbol" + advice);
@@ -111,7 +122,8 @@ final class LimitIndex {
         String instrumentKey = limit.symbol();
         if (field != null && !field.isOfAccounts()) {
             if (instrumentField != null) {
-                throw file.createError(limit, "symbol", limit.symbol(), "scope " + field.name() + " already selects instruments");
+                throw file.createError(
+                        limit, "symbol", limit.symbol(), "scope " + field.name() + " already selects instruments");
             }
             instrumentField = field;
             instrumentKey = limit.key();
@@ -128,23 +140,36 @@ final class LimitIndex {
 
     private void checkMeasure(Limit limit, @Nullable Field instrumentField, String currency) {
         if (limit.measure() == Measure.QUANTITY && instrumentField == null) {
-            throw file.createError(limit, "measure", limit.measure(), "a quantity needs a symbol, or a scope that selects instruments");
+            throw file.createError(
+                    limit,
+                    "measure",
+                    limit.measure(),
+                    "a quantity needs a symbol, or a scope that selects instruments");
         }
         if (limit.measure() == Measure.DAILY_LOSS && instrumentField != null) {
             throw file.createError(
-                    limit, "measure", limit.measure(), "the day's profit is by account, so it cannot be limited by " + instrumentField.name());
+                    limit,
+                    "measure",
+                    limit.measure(),
+                    "the day's profit is by account, so it cannot be limited by " + instrumentField.name());
         }
-        if (limit.measure() != Measure.QUANTITY && !limit.currency().isEmpty() && !limit.currency().equals(currency)) {
+        if (limit.measure() != Measure.QUANTITY
+                && !limit.currency().isEmpty()
+                && !limit.currency().equals(currency)) {
             throw file.createError(limit, "currency", limit.currency(), "the monitor's --currency is " + currency);
         }
     }
 
     private AccountSet openAccountSet(Field field, String value) {
-        return accountSets.computeIfAbsent(field, key -> new HashMap<>()).computeIfAbsent(Field.foldCase(value), key -> new AccountSet());
+        return accountSets
+                .computeIfAbsent(field, key -> new HashMap<>())
+                .computeIfAbsent(Field.foldCase(value), key -> new AccountSet());
     }
 
     private InstrumentSet openInstrumentSet(Field field, String value) {
-        return instrumentSets.computeIfAbsent(field, key -> new HashMap<>()).computeIfAbsent(Field.foldCase(value), key -> new InstrumentSet());
+        return instrumentSets
+                .computeIfAbsent(field, key -> new HashMap<>())
+                .computeIfAbsent(Field.foldCase(value), key -> new InstrumentSet());
     }
 
     private Cell openCell(AccountSet accounts, @Nullable InstrumentSet instruments) {
@@ -152,7 +177,8 @@ final class LimitIndex {
             accounts.wholeCell = accounts.wholeCell == null ? createCell() : accounts.wholeCell;
             return accounts.wholeCell;
         }
-        accounts.cellsByInstruments = accounts.cellsByInstruments == null ? new HashMap<>() : accounts.cellsByInstruments;
+        accounts.cellsByInstruments =
+                accounts.cellsByInstruments == null ? new HashMap<>() : accounts.cellsByInstruments;
         return accounts.cellsByInstruments.computeIfAbsent(instruments, key -> createCell());
     }
 

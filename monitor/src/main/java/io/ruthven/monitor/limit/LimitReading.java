@@ -9,4 +9,5 @@ import org.jspecify.annotations.Nullable;
  * @param value null if it is unknown
  * @param sincePosition the position at which this monitor first found the status
  */
-public record LimitReading(Limit limit, LimitStatus status, @Nullable BigDecimal value, long sincePosition) {}
+public record LimitReading(
+        Limit limit, LimitStatus status, @Nullable BigDecimal value, long sincePosition) {}

@@ -1,25 +1,25 @@
 package io.ruthven.monitor.limit;
 
+import java.util.EnumMap;
 import io.ruthven.monitor.book.AccountBaselines;
 import io.ruthven.monitor.book.AccountRows;
-import java.util.ArrayList;
-import java.util.function.BiPredicate;
 import io.ruthven.monitor.book.Book;
-import java.util.Comparator;
 import io.ruthven.monitor.book.Figures;
-import java.util.HashMap;
-import java.util.function.IntConsumer;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.PriorityQueue;
-import java.util.Queue;
-import java.util.stream.Stream;
 import io.ruthven.monitor.book.Totals;
 import io.ruthven.monitor.book.Valuation;
-
 import io.ruthven.monitor.limit.LimitIndex.AccountSet;
 import io.ruthven.monitor.limit.LimitIndex.InstrumentSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.BiPredicate;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the sums and statuses of the limits on a book. A row's change adjusts its cells; new prices recompute all cells. */
 public final class LimitTracker implements Book.RowObserver {
@@ -39,7 +39,7 @@ public final class LimitTracker implements Book.RowObserver {
     private final LimitIndex index;
     private final Listener listener;
     private final List<Cell> changedCells = new ArrayList<>();
-    private final int[] countsByStatus = new int[LimitStatus.values().length];
+    private final Map<LimitStatus, Integer> countsByStatus = new EnumMap<>(LimitStatus.class);
 
     /** The limits of the previous file that this one lacks, until they are reported. */
     private final List<LimitCheck> removedChecks = new ArrayList<>();
@@ -58,7 +58,7 @@ public final class LimitTracker implements Book.RowObserver {
         if (!allowsUnknownKeys) {
             index.requireKnownKeys();
         }
-        countsByStatus[LimitStatus.OK.ordinal()] = index.checks.size();
+        countsByStatus.put(LimitStatus.OK, index.checks.size());
     }
 
     /** Returns the status of each limit that is not {@link LimitStatus#OK}, without a value. It does not refer to the book. */
@@ -127,7 +127,9 @@ public final class LimitTracker implements Book.RowObserver {
             cell.baseline = newBaselines.startSum();
             markChanged(cell);
         }
-        for (int account = 0; newBaselines.isKnown() && account < book.getAccounts().size(); account++) {
+        for (int account = 0;
+                newBaselines.isKnown() && account < book.getAccounts().size();
+                account++) {
             addBaseline(account, 1);
         }
     }
@@ -169,7 +171,9 @@ public final class LimitTracker implements Book.RowObserver {
             cell.isChanged = false;
             for (LimitCheck check : cell.checks) {
                 LimitStatus previous = check.status;
-                LimitStatus status = isBaselinePending && check.limit.measure() == Measure.DAILY_LOSS ? previous : check.computeStatus();
+                LimitStatus status = isBaselinePending && check.limit.measure() == Measure.DAILY_LOSS
+                        ? previous
+                        : check.computeStatus();
                 if (status != previous) {
                     setStatus(check, status, position);
                     listener.onStatusChange(check.takeReading(), previous);
@@ -178,8 +182,8 @@ public final class LimitTracker implements Book.RowObserver {
         }
         changedCells.clear();
         if (!removedChecks.isEmpty()) {
-            removedChecks.forEach(check ->
-                    listener.onStatusChange(new LimitReading(check.limit, LimitStatus.REMOVED, null, position), check.status));
+            removedChecks.forEach(check -> listener.onStatusChange(
+                    new LimitReading(check.limit, LimitStatus.REMOVED, null, position), check.status));
             removedChecks.clear();
         }
     }
@@ -189,7 +193,7 @@ public final class LimitTracker implements Book.RowObserver {
     }
 
     public int countLimits(LimitStatus status) {
-        return countsByStatus[status.ordinal()];
+        return countsByStatus.getOrDefault(status, 0);
     }
 
     /** Returns the most urgent {@code maxCount} of the limits that {@code filter} selects, the most urgent first. */
@@ -213,8 +217,8 @@ public final class LimitTracker implements Book.RowObserver {
     }
 
     private void setStatus(LimitCheck check, LimitStatus status, long position) {
-        countsByStatus[check.status.ordinal()]--;
-        countsByStatus[status.ordinal()]++;
+        countsByStatus.merge(check.status, -1, Integer::sum);
+        countsByStatus.merge(status, 1, Integer::sum);
         check.status = status;
         check.sincePosition = position;
     }

@@ -1,7 +1,5 @@
 package io.ruthven.monitor.limit;
 
-import java.math.BigDecimal;
-import java.util.stream.Collectors;
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvException;
 import io.ruthven.csv.CsvField;
@@ -9,13 +7,15 @@ import io.ruthven.csv.CsvInput;
 import io.ruthven.csv.CsvOptions;
 import io.ruthven.csv.booking.Currencies;
 import io.ruthven.monitor.book.Field;
-import java.util.function.Function;
+import java.math.BigDecimal;
+import java.nio.file.Path;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.nio.file.Path;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The limits of one file. They apply as a whole or not at all. */
@@ -29,7 +29,8 @@ public record LimitsFile(String fileName, List<Limit> limits) {
     private static final CsvColumn KEY = CsvColumn.ofText("key").asOptional();
     private static final CsvColumn SYMBOL = CsvColumn.ofText("symbol").asOptional();
     private static final CsvColumn MEASURE = CsvColumn.ofText("measure");
-    private static final CsvColumn WARNING = CsvColumn.ofNumber("warning", "warning_level").asOptional();
+    private static final CsvColumn WARNING =
+            CsvColumn.ofNumber("warning", "warning_level").asOptional();
     private static final CsvColumn LIMIT = CsvColumn.ofNumber("limit");
     private static final CsvColumn NAME = CsvColumn.ofText("name").asOptional();
     private static final CsvColumn CURRENCY = CsvColumn.ofText("currency").asOptional();
@@ -44,14 +45,16 @@ public record LimitsFile(String fileName, List<Limit> limits) {
             Map<CsvColumn, CsvField> fields = new IdentityHashMap<>();
             columns.forEach(column -> fields.put(column, input.getField(column)));
             input.listUndeclaredFields()
-                    .forEach(field -> options.notices().accept(file + ": the column " + field.getQuotedHeader() + " is not read"));
+                    .forEach(field -> options.notices()
+                            .accept(file + ": the column " + field.getQuotedHeader() + " is not read"));
             Map<List<Object>, Limit> limits = new LinkedHashMap<>();
             while (input.nextRow()) {
                 Limit limit = parseRow(input, column -> Objects.requireNonNull(fields.get(column)));
                 Limit earlier = limits.putIfAbsent(limit.getIdentity(), limit);
                 if (earlier != null) {
                     throw input.getField(MEASURE)
-                            .createError("line " + earlier.lineNumber() + " has the same scope, key, symbol and measure");
+                            .createError(
+                                    "line " + earlier.lineNumber() + " has the same scope, key, symbol and measure");
                 }
                 if (limits.size() > MAX_LIMIT_COUNT) {
                     throw input.createError("a file has at most " + MAX_LIMIT_COUNT + " limits");
@@ -62,8 +65,8 @@ public record LimitsFile(String fileName, List<Limit> limits) {
     }
 
     CsvException createError(Limit limit, String fieldName, Object value, String problem) {
-        return new CsvException(
-                fileName + ", line " + limit.lineNumber() + ", field " + fieldName + ", value \"" + value + "\": " + problem);
+        return new CsvException(fileName + ", line " + limit.lineNumber() + ", field " + fieldName + ", value \""
+                + value + "\": " + problem);
     }
 
     private static Limit parseRow(CsvInput input, Function<CsvColumn, CsvField> fields) {

@@ -1,22 +1,21 @@
 package io.ruthven.monitor.web;
 
-import java.io.BufferedOutputStream;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.ruthven.monitor.EventLog;
-import java.io.IOException;
-import java.time.Instant;
-import io.ruthven.monitor.limit.LimitReading;
-import io.ruthven.monitor.limit.LimitStatus;
-import java.util.List;
 import io.ruthven.monitor.Monitor;
+import io.ruthven.monitor.Monitor.Answer;
 import io.ruthven.monitor.MonitorState;
 import io.ruthven.monitor.MonitorStatus;
-import org.jspecify.annotations.Nullable;
-import java.io.OutputStream;
+import io.ruthven.monitor.limit.LimitReading;
+import io.ruthven.monitor.limit.LimitStatus;
 import io.ruthven.protocol.wire.RequestFailedException;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
-
-import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import io.ruthven.monitor.Monitor.Answer;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One subscriber's server-sent events: a snapshot of the limits that are not ok, each later change, and the monitor's status. */
 final class EventStream {
@@ -26,7 +25,12 @@ final class EventStream {
 
     private record Snapshot(List<LimitReading> readings, long nextNumber) {}
 
-    private record EventBody(long position, String marksVersion, Instant time, LimitStatus previousStatus, @JsonUnwrapped LimitBody limit) {}
+    private record EventBody(
+            long position,
+            String marksVersion,
+            Instant time,
+            LimitStatus previousStatus,
+            @JsonUnwrapped LimitBody limit) {}
 
     private final Monitor monitor;
     private final String idPrefix;
@@ -43,7 +47,9 @@ final class EventStream {
 
     /** Runs until the subscriber has left. An ID holds the number of the next event. */
     void sendEvents(String lastEventId) throws IOException, InterruptedException {
-        long number = lastEventId.matches(idPrefix + "\\d{1,18}") ? Long.parseLong(lastEventId.substring(idPrefix.length())) : NO_NUMBER;
+        long number = lastEventId.matches(idPrefix + "\\d{1,18}")
+                ? Long.parseLong(lastEventId.substring(idPrefix.length()))
+                : NO_NUMBER;
         while (true) {
             sendStatusIfDue();
             output.flush();
@@ -55,9 +61,16 @@ final class EventStream {
             for (EventLog.Event event : events) {
                 LimitReading reading = event.reading();
                 writeEvent(
-                        reading.status() == LimitStatus.OK ? "recovery" : reading.status().toString(),
+                        reading.status() == LimitStatus.OK
+                                ? "recovery"
+                                : reading.status().toString(),
                         ++number,
-                        new EventBody(reading.sincePosition(), event.marksVersion(), event.time(), event.previousStatus(), LimitBody.of(reading)));
+                        new EventBody(
+                                reading.sincePosition(),
+                                event.marksVersion(),
+                                event.time(),
+                                event.previousStatus(),
+                                LimitBody.of(reading)));
             }
         }
     }
@@ -65,15 +78,21 @@ final class EventStream {
     private long sendSnapshot() throws IOException, InterruptedException {
         Answer<Snapshot> answer;
         try {
-            answer = monitor.readBook("snapshot", follower -> new Snapshot(
-                    follower.getLimits().readLimits((limit, status) -> status != LimitStatus.OK, Integer.MAX_VALUE),
-                    monitor.getEvents().getNextNumber()));
+            answer = monitor.readBook(
+                    "snapshot",
+                    follower -> new Snapshot(
+                            follower.getLimits()
+                                    .readLimits((limit, status) -> status != LimitStatus.OK, Integer.MAX_VALUE),
+                            monitor.getEvents().getNextNumber()));
         } catch (RequestFailedException e) {
             Thread.sleep(POLL_TIMEOUT_MS);
             return NO_NUMBER;
         }
         Snapshot snapshot = answer.value();
-        writeEvent("snapshot", snapshot.nextNumber(), new FigureEndpoints(monitor).describeLimits(answer, snapshot.readings()));
+        writeEvent(
+                "snapshot",
+                snapshot.nextNumber(),
+                new FigureEndpoints(monitor).describeLimits(answer, snapshot.readings()));
         return snapshot.nextNumber();
     }
 

@@ -1,34 +1,33 @@
 package io.ruthven.monitor.web;
 
-import java.util.function.BiPredicate;
-import java.math.BigDecimal;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.ruthven.monitor.BookSummary;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import java.util.EnumSet;
-import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.monitor.Monitor;
+import io.ruthven.monitor.Monitor.Answer;
+import io.ruthven.monitor.MonitorState;
+import io.ruthven.monitor.MonitorStatus;
 import io.ruthven.monitor.book.Field;
 import io.ruthven.monitor.book.Figures;
-import java.util.function.Function;
 import io.ruthven.monitor.book.GroupScan;
-import java.util.HashMap;
-import java.util.HashSet;
-import io.ruthven.protocol.cut.InvalidSelectionException;
+import io.ruthven.monitor.book.Valuation;
 import io.ruthven.monitor.limit.Limit;
 import io.ruthven.monitor.limit.LimitReading;
 import io.ruthven.monitor.limit.LimitStatus;
+import io.ruthven.protocol.cut.InvalidSelectionException;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.RequestFailedException;
+import java.math.BigDecimal;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import io.ruthven.monitor.Monitor;
-import io.ruthven.monitor.MonitorState;
-import io.ruthven.monitor.MonitorStatus;
-import org.jspecify.annotations.Nullable;
-import io.ruthven.protocol.wire.RequestFailedException;
 import java.util.Set;
-import io.ruthven.monitor.book.Valuation;
-
-import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import io.ruthven.monitor.Monitor.Answer;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Reads groups, limits and rows from the book. Sorting and formatting run on the request's thread. */
 record FigureEndpoints(Monitor monitor) {
@@ -46,9 +45,16 @@ record FigureEndpoints(Monitor monitor) {
             .collect(Collectors.toMap(LimitStatus::toString, status -> status));
 
     /** What every answer states about its figures. */
-    record Origin(MonitorState state, @Nullable String detail, long lagMs, long position, String marksVersion, String currency) {}
+    record Origin(
+            MonitorState state,
+            @Nullable String detail,
+            long lagMs,
+            long position,
+            String marksVersion,
+            String currency) {}
 
-    private record GroupBody(Map<String, String> key, @JsonUnwrapped Figures figures) {}
+    private record GroupBody(
+            Map<String, String> key, @JsonUnwrapped Figures figures) {}
 
     private record GroupsBody(@JsonUnwrapped Origin origin, Figures total, int groupCount, List<GroupBody> groups) {}
 
@@ -64,7 +70,9 @@ record FigureEndpoints(Monitor monitor) {
             if (parts.length < 2) {
                 throw new InvalidSelectionException("parameter where must be NAME=VALUE, not '" + condition + "'");
             }
-            conditions.computeIfAbsent(Field.normalizeName(parts[0]), name -> new HashSet<>()).add(parts[1]);
+            conditions
+                    .computeIfAbsent(Field.normalizeName(parts[0]), name -> new HashSet<>())
+                    .add(parts[1]);
         }
         var amount = parameters.getChoice("sort", parameters.getText("sort", "gross_exposure"), AMOUNTS);
         long count = parameters.getNumber("count", DEFAULT_COUNT, MAX_COUNT);
@@ -76,7 +84,11 @@ record FigureEndpoints(Monitor monitor) {
                         .thenComparing(group -> group.key().values().toString()))
                 .limit(count)
                 .toList();
-        return new GroupsBody(describeOrigin(answer), answer.value().total().computeFigures(), answer.value().groups().size(), groups);
+        return new GroupsBody(
+                describeOrigin(answer),
+                answer.value().total().computeFigures(),
+                answer.value().groups().size(),
+                groups);
     }
 
     Object getLimits(Parameters parameters) throws InterruptedException {
@@ -85,10 +97,11 @@ record FigureEndpoints(Monitor monitor) {
                 .collect(Collectors.toSet());
         String search = Field.foldCase(parameters.getText("search", ""));
         int count = (int) parameters.getNumber("count", DEFAULT_COUNT, MAX_COUNT);
-        BiPredicate<Limit, LimitStatus> filter = (limit, status) -> (statuses.isEmpty() || statuses.contains(status))
-                && (search.isEmpty() || containsText(limit, search));
+        BiPredicate<Limit, LimitStatus> filter = (limit, status) ->
+                (statuses.isEmpty() || statuses.contains(status)) && (search.isEmpty() || containsText(limit, search));
         Answer<List<LimitReading>> answer = monitor.readBook(
-                List.of("limits", statuses, search, count), follower -> follower.getLimits().readLimits(filter, count));
+                List.of("limits", statuses, search, count),
+                follower -> follower.getLimits().readLimits(filter, count));
         return describeLimits(answer, answer.value());
     }
 
@@ -114,13 +127,22 @@ record FigureEndpoints(Monitor monitor) {
     }
 
     LimitsBody describeLimits(Answer<?> answer, List<LimitReading> readings) {
-        return new LimitsBody(describeOrigin(answer), answer.summary().limitCounts(), readings.stream().map(LimitBody::of).toList());
+        return new LimitsBody(
+                describeOrigin(answer),
+                answer.summary().limitCounts(),
+                readings.stream().map(LimitBody::of).toList());
     }
 
     private Origin describeOrigin(Answer<?> answer) {
         MonitorStatus status = monitor.getStatus(answer);
         BookSummary summary = answer.summary();
-        return new Origin(status.state(), status.detail(), status.lagMs(), summary.position(), summary.marksVersion(), summary.currency());
+        return new Origin(
+                status.state(),
+                status.detail(),
+                status.lagMs(),
+                summary.position(),
+                summary.marksVersion(),
+                summary.currency());
     }
 
     private static boolean containsText(Limit limit, String text) {

@@ -1,28 +1,28 @@
 package io.ruthven.monitor.web;
 
-import io.ruthven.protocol.command.Amendment;
-import java.util.ArrayList;
-import java.math.BigDecimal;
-import io.ruthven.protocol.command.Booking;
-import java.util.Collections;
-import io.ruthven.protocol.command.Correction;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.monitor.Monitor;
 import io.ruthven.protocol.EpochMicros;
-import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.command.Amendment;
+import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.OpeningPosition;
+import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.HistoryFilter;
+import io.ruthven.protocol.history.RowChange;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.RequestFailedException;
+import java.math.BigDecimal;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
-import io.ruthven.monitor.Monitor;
 import org.jspecify.annotations.Nullable;
-import io.ruthven.protocol.command.OpeningPosition;
-import io.ruthven.protocol.wire.RequestFailedException;
-import io.ruthven.protocol.command.Reversal;
-import io.ruthven.protocol.history.RowChange;
-import io.ruthven.client.RuthvenClient;
 
 /** Lists the newest bookings of an account. The history has no index by account, so it is scanned backwards for a bounded time. */
 record FillEndpoint(Monitor monitor) {
@@ -42,12 +42,14 @@ record FillEndpoint(Monitor monitor) {
             BigDecimal cashChange,
             @Nullable BigDecimal price) {}
 
-    /** @param nextUntil the {@code until} of the earlier bookings, or null if the retained history has none */
+    /** {@code nextUntil} selects the earlier bookings, and is null at the start of the retained history. */
     private record FillsBody(long until, @Nullable Long nextUntil, List<FillBody> fills) {}
 
     Object getFills(Parameters parameters) {
         HistoryFilter filter = HistoryFilter.ofRows(
-                parameters.getId("account_id"), (int) parameters.getNumber("instrument_id", 0, Integer.MAX_VALUE), false);
+                parameters.getId("account_id"),
+                (int) parameters.getNumber("instrument_id", 0, Integer.MAX_VALUE),
+                false);
         RuthvenClient client = monitor.getClient();
         long lastPosition = client.getHighestPosition();
         long until = Math.min(lastPosition, parameters.getNumber("until", lastPosition, Long.MAX_VALUE));
@@ -71,7 +73,8 @@ record FillEndpoint(Monitor monitor) {
             }
         }
         // A page ends between positions, so that the next one omits nothing.
-        long cutOff = fills.size() > MAX_FILL_COUNT ? fills.get(MAX_FILL_COUNT - 1).position() - 1 : end;
+        long cutOff =
+                fills.size() > MAX_FILL_COUNT ? fills.get(MAX_FILL_COUNT - 1).position() - 1 : end;
         fills.removeIf(fill -> fill.position() <= cutOff);
         return new FillsBody(until, cutOff == 0 ? null : cutOff, fills);
     }
@@ -118,6 +121,8 @@ record FillEndpoint(Monitor monitor) {
         if (booking instanceof Fill fill) {
             return fill.execution().quantity().signum() < 0 ? "sell" : "buy";
         }
-        return booking instanceof OpeningPosition ? "opening_position" : booking.getClass().getSimpleName().toLowerCase(Locale.ROOT);
+        return booking instanceof OpeningPosition
+                ? "opening_position"
+                : booking.getClass().getSimpleName().toLowerCase(Locale.ROOT);
     }
 }

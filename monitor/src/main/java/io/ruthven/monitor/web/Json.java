@@ -1,14 +1,13 @@
 package io.ruthven.monitor.web;
 
-import java.math.BigDecimal;
 import io.ruthven.protocol.number.Decimals;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.PropertyNamingStrategies;
-
+import java.math.BigDecimal;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.cfg.EnumFeature;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
 
 /** Writes the JSON of responses. A decimal is a string, so that no reader rounds it. */

@@ -1,10 +1,10 @@
 package io.ruthven.monitor.web;
 
-import java.math.BigDecimal;
 import io.ruthven.monitor.limit.Limit;
 import io.ruthven.monitor.limit.LimitReading;
 import io.ruthven.monitor.limit.LimitStatus;
 import io.ruthven.monitor.limit.Measure;
+import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
 /** A limit in a response or an event. */

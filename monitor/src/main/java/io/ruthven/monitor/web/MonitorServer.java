@@ -1,37 +1,37 @@
 package io.ruthven.monitor.web;
 
-import java.util.Base64;
-import io.ruthven.protocol.wire.ErrorCode;
-import java.net.HttpURLConnection;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.io.InputStream;
-import io.ruthven.protocol.cut.InvalidSelectionException;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.Map;
-import java.security.MessageDigest;
-import io.ruthven.monitor.Monitor;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.regex.Pattern;
-import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
-import io.ruthven.protocol.wire.RequestFailedException;
-import java.util.concurrent.Semaphore;
-import java.util.Set;
-import java.nio.charset.StandardCharsets;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.TreeMap;
-
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.ruthven.monitor.Monitor;
+import io.ruthven.protocol.cut.InvalidSelectionException;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.RequestFailedException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.util.Base64;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Serves a monitor over HTTP. Without a token it answers only requests for a loopback name, which no other site's page can send. */
 public final class MonitorServer implements AutoCloseable {
     private static final int MAX_STREAM_COUNT = 64;
     private static final int MAX_REQUEST_COUNT = 64;
-    private static final Pattern LOOPBACK_HOST = Pattern.compile("(localhost|127(\\.\\d{1,3}){3}|\\[[0:]+1\\])(:\\d+)?");
+    private static final Pattern LOOPBACK_HOST =
+            Pattern.compile("(localhost|127(\\.\\d{1,3}){3}|\\[[0:]+1\\])(:\\d+)?");
     private static final String JSON = "application/json";
     private static final Map<String, String> RESPONSE_HEADERS = Map.of(
             "Cache-Control", "no-store",
@@ -51,7 +51,11 @@ public final class MonitorServer implements AutoCloseable {
     private final HttpServer server;
     private final @Nullable String token;
     private final ThreadPoolExecutor threads = new ThreadPoolExecutor(
-            MAX_STREAM_COUNT + MAX_REQUEST_COUNT, MAX_STREAM_COUNT + MAX_REQUEST_COUNT, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>());
+            MAX_STREAM_COUNT + MAX_REQUEST_COUNT,
+            MAX_STREAM_COUNT + MAX_REQUEST_COUNT,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>());
     private final Semaphore streamPermits = new Semaphore(MAX_STREAM_COUNT);
     private final Map<String, Endpoint> endpointsByPath = new TreeMap<>();
 
@@ -86,8 +90,13 @@ public final class MonitorServer implements AutoCloseable {
         addJson("/v1/profit-history", parameters -> figures.getProfitHistory());
         String idPrefix = Long.toHexString(ThreadLocalRandom.current().nextLong()) + "-";
         endpointsByPath.put("/v1/events", exchange -> streamEvents(exchange, monitor, idPrefix));
-        endpointsByPath.put("/metrics", exchange ->
-                sendBytes(exchange, HttpURLConnection.HTTP_OK, PrometheusTextFormatWriter.CONTENT_TYPE, Metrics.formatMetrics(monitor)));
+        endpointsByPath.put(
+                "/metrics",
+                exchange -> sendBytes(
+                        exchange,
+                        HttpURLConnection.HTTP_OK,
+                        PrometheusTextFormatWriter.CONTENT_TYPE,
+                        Metrics.formatMetrics(monitor)));
         server.createContext("/", this::handleExchange);
         server.setExecutor(threads);
         server.start();
@@ -120,10 +129,16 @@ public final class MonitorServer implements AutoCloseable {
             try {
                 dispatchRequest(exchange);
             } catch (InvalidSelectionException e) {
-                sendError(exchange, HttpURLConnection.HTTP_BAD_REQUEST, "malformed_request", String.valueOf(e.getMessage()));
+                sendError(
+                        exchange,
+                        HttpURLConnection.HTTP_BAD_REQUEST,
+                        "malformed_request",
+                        String.valueOf(e.getMessage()));
             } catch (RuntimeException e) {
                 RequestFailedException cause = RequestFailedException.fromCause(e);
-                int status = cause.getCode() == ErrorCode.NOT_FOUND ? HttpURLConnection.HTTP_NOT_FOUND : HttpURLConnection.HTTP_UNAVAILABLE;
+                int status = cause.getCode() == ErrorCode.NOT_FOUND
+                        ? HttpURLConnection.HTTP_NOT_FOUND
+                        : HttpURLConnection.HTTP_UNAVAILABLE;
                 sendError(exchange, status, cause.getCode().getLabel(), String.valueOf(cause.getMessage()));
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
@@ -134,15 +149,28 @@ public final class MonitorServer implements AutoCloseable {
     private void dispatchRequest(HttpExchange exchange) throws IOException, InterruptedException {
         Endpoint endpoint = endpointsByPath.get(exchange.getRequestURI().getRawPath());
         if (token == null && !LOOPBACK_HOST.matcher(getHeader(exchange, "Host")).matches()) {
-            sendError(exchange, HttpURLConnection.HTTP_FORBIDDEN, "forbidden", "without --token-file, the Host header must be a loopback name");
+            sendError(
+                    exchange,
+                    HttpURLConnection.HTTP_FORBIDDEN,
+                    "forbidden",
+                    "without --token-file, the Host header must be a loopback name");
         } else if (token != null && !hasToken(exchange, token)) {
             exchange.getResponseHeaders().set("WWW-Authenticate", "Basic realm=\"Ruthven monitor\", charset=\"UTF-8\"");
-            sendError(exchange, HttpURLConnection.HTTP_UNAUTHORIZED, "unauthenticated", "present the token of --token-file as a bearer token or a password");
+            sendError(
+                    exchange,
+                    HttpURLConnection.HTTP_UNAUTHORIZED,
+                    "unauthenticated",
+                    "present the token of --token-file as a bearer token or a password");
         } else if (endpoint == null) {
-            sendError(exchange, HttpURLConnection.HTTP_NOT_FOUND, "not_found", "the paths are " + endpointsByPath.keySet());
+            sendError(
+                    exchange,
+                    HttpURLConnection.HTTP_NOT_FOUND,
+                    "not_found",
+                    "the paths are " + endpointsByPath.keySet());
         } else if (!exchange.getRequestMethod().equals("GET")) {
             exchange.getResponseHeaders().set("Allow", "GET");
-            sendError(exchange, HttpURLConnection.HTTP_BAD_METHOD, "method_not_allowed", "the monitor accepts only GET");
+            sendError(
+                    exchange, HttpURLConnection.HTTP_BAD_METHOD, "method_not_allowed", "the monitor accepts only GET");
         } else {
             endpoint.handleRequest(exchange);
         }
@@ -159,17 +187,21 @@ public final class MonitorServer implements AutoCloseable {
                 return false;
             }
         }
-        return MessageDigest.isEqual(presented.getBytes(StandardCharsets.UTF_8), expected.getBytes(StandardCharsets.UTF_8));
+        return MessageDigest.isEqual(
+                presented.getBytes(StandardCharsets.UTF_8), expected.getBytes(StandardCharsets.UTF_8));
     }
 
-    private void streamEvents(HttpExchange exchange, Monitor monitor, String idPrefix) throws IOException, InterruptedException {
+    private void streamEvents(HttpExchange exchange, Monitor monitor, String idPrefix)
+            throws IOException, InterruptedException {
         if (!streamPermits.tryAcquire()) {
-            throw new RequestFailedException(ErrorCode.OVERLOADED, "the limit of " + MAX_STREAM_COUNT + " event streams is reached");
+            throw new RequestFailedException(
+                    ErrorCode.OVERLOADED, "the limit of " + MAX_STREAM_COUNT + " event streams is reached");
         }
         try {
             exchange.getResponseHeaders().set("Content-Type", "text/event-stream");
             exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, 0);
-            new EventStream(monitor, idPrefix, exchange.getResponseBody()).sendEvents(getHeader(exchange, "Last-Event-ID"));
+            new EventStream(monitor, idPrefix, exchange.getResponseBody())
+                    .sendEvents(getHeader(exchange, "Last-Event-ID"));
         } finally {
             streamPermits.release();
         }

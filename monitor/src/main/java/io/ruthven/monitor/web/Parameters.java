@@ -1,16 +1,16 @@
 package io.ruthven.monitor.web;
 
+import io.ruthven.protocol.cut.InvalidSelectionException;
+import java.net.URI;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
-import io.ruthven.protocol.cut.InvalidSelectionException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.nio.charset.StandardCharsets;
 import java.util.TreeSet;
-import java.net.URI;
-import java.net.URLDecoder;
 
 /** The query parameters of a request. An unknown or invalid one throws {@link InvalidSelectionException}. */
 final class Parameters {
@@ -23,10 +23,12 @@ final class Parameters {
                 continue;
             }
             if (!allowedNames.contains(parts[0]) || parts.length < 2) {
-                throw new InvalidSelectionException(
-                        "parameter '" + parts[0] + "' is unknown or has no value; expected one of " + new TreeSet<>(allowedNames));
+                throw new InvalidSelectionException("parameter '" + parts[0]
+                        + "' is unknown or has no value; expected one of " + new TreeSet<>(allowedNames));
             }
-            valuesByName.computeIfAbsent(parts[0], name -> new ArrayList<>()).add(URLDecoder.decode(parts[1], StandardCharsets.UTF_8));
+            valuesByName
+                    .computeIfAbsent(parts[0], name -> new ArrayList<>())
+                    .add(URLDecoder.decode(parts[1], StandardCharsets.UTF_8));
         }
     }
 
@@ -48,7 +50,8 @@ final class Parameters {
             return defaultValue;
         }
         if (!text.matches("\\d{1,18}") || Long.parseLong(text) < 1 || Long.parseLong(text) > max) {
-            throw new InvalidSelectionException("parameter " + name + " must be from 1 to " + max + ", not '" + text + "'");
+            throw new InvalidSelectionException(
+                    "parameter " + name + " must be from 1 to " + max + ", not '" + text + "'");
         }
         return Long.parseLong(text);
     }
@@ -63,7 +66,8 @@ final class Parameters {
     <T> T getChoice(String name, String value, Map<String, T> choices) {
         T choice = choices.get(value);
         if (choice == null) {
-            throw new InvalidSelectionException("parameter " + name + " must be one of " + new TreeSet<>(choices.keySet()) + ", not '" + value + "'");
+            throw new InvalidSelectionException("parameter " + name + " must be one of "
+                    + new TreeSet<>(choices.keySet()) + ", not '" + value + "'");
         }
         return choice;
     }
