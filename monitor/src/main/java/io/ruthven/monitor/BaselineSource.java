@@ -19,6 +19,6 @@ public interface BaselineSource {
             @Nullable Function<Account, @Nullable BigDecimal> profitFinder,
             @Nullable String unavailableReason) {}
 
-    /** Returns the baseline at the position of {@code cut}, of which it reads no row. Blocks. */
+    /** Returns the baseline of all slices at the position of {@code cut}, of which it reads no row. Blocks. */
     Baseline fetchBaseline(Cut cut, String currency);
 }

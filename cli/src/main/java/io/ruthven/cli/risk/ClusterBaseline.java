@@ -13,9 +13,16 @@ import org.jspecify.annotations.Nullable;
 final class ClusterBaseline {
     private final RuthvenClient client;
     private final CutClient cuts;
+    private final boolean coversAllSlices;
     private @Nullable BaselineTracker tracker;
 
     ClusterBaseline(RuthvenClient client, CutClient cuts) {
+        this(client, cuts, false);
+    }
+
+    /** Unless {@code coversAllSlices}, a baseline has only the accounts of its cut's slices. */
+    ClusterBaseline(RuthvenClient client, CutClient cuts, boolean coversAllSlices) {
+        this.coversAllSlices = coversAllSlices;
         this.client = client;
         this.cuts = cuts;
     }
@@ -42,8 +49,11 @@ final class ClusterBaseline {
     }
 
     private Cut getEndOfDayCut(Cut cut, long position) {
-        Cut endOfDayCut = (cut.hasAllSlices() ? cuts.getCut(position) : cuts.getCut(position, cut.getSlices())).join();
-        if (!cut.hasAllSlices() && endOfDayCut.getSliceCount() != cut.getSliceCount()) {
+        if (coversAllSlices || cut.hasAllSlices()) {
+            return cuts.getCut(position).join();
+        }
+        Cut endOfDayCut = cuts.getCut(position, cut.getSlices()).join();
+        if (endOfDayCut.getSliceCount() != cut.getSliceCount()) {
             endOfDayCut.close();
             throw new MissingDataException("the end-of-day cut " + position + " has " + endOfDayCut.getSliceCount()
                     + " slices, but cut " + cut.getPosition() + " has " + cut.getSliceCount());

@@ -16,7 +16,7 @@ public final class MonitorBaseline implements BaselineSource {
 
     public MonitorBaseline(RuthvenClient client) {
         this.client = client;
-        baselines = new ClusterBaseline(client, client.getCutClient());
+        baselines = new ClusterBaseline(client, client.getCutClient(), /* coversAllSlices= */ true);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.ruthven.monitor.limit;
 
-import java.util.EnumMap;
 import io.ruthven.monitor.book.AccountBaselines;
 import io.ruthven.monitor.book.AccountRows;
 import io.ruthven.monitor.book.Book;
@@ -11,6 +10,7 @@ import io.ruthven.monitor.limit.LimitIndex.AccountSet;
 import io.ruthven.monitor.limit.LimitIndex.InstrumentSet;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

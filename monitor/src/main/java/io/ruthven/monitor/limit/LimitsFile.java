@@ -9,7 +9,7 @@ import io.ruthven.csv.booking.Currencies;
 import io.ruthven.monitor.book.Field;
 import java.math.BigDecimal;
 import java.nio.file.Path;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +42,7 @@ public record LimitsFile(String fileName, List<Limit> limits) {
     public static LimitsFile readFile(Path file, CsvOptions options) {
         List<CsvColumn> columns = List.of(SCOPE, KEY, SYMBOL, MEASURE, WARNING, LIMIT, NAME, CURRENCY);
         try (CsvInput input = CsvInput.open(file, options, columns)) {
-            Map<CsvColumn, CsvField> fields = new IdentityHashMap<>();
+            Map<CsvColumn, CsvField> fields = new HashMap<>();
             columns.forEach(column -> fields.put(column, input.getField(column)));
             input.listUndeclaredFields()
                     .forEach(field -> options.notices()
