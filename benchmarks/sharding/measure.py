@@ -19,6 +19,7 @@ SAMPLE_INTERVAL_S = 0.02
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 MACHINE_FIELDS = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 FIGURES = ("verified", "cut_rows", "fills_per_second", "ack_ms", "cut_ack_ms", "cut_ms", "snapshot_ms", "elections")
+FIGURES += ("risk_combined_ms", "risk_accounts_written_ms")
 Sample = tuple[float, Counter[str]]
 
 

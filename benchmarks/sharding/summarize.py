@@ -46,8 +46,9 @@ def read_cuts(result_files: list[Path]) -> dict[int, Cut]:
         result = json.loads(path.read_text())
         if not result["verified"]:
             sys.exit(f"{path}: not verified: {result['error']}")
+        risk_runs = {run["position"]: run for run in result.get("risk_runs", [])}
         for share in result["cuts"]:
-            shares[share["position"]].append(share)
+            shares[share["position"]].append(share | risk_runs.get(share["position"], {}))
     cuts = {}
     for position, cut_shares in shares.items():
         if len({share["checksum"] for share in cut_shares}) > 1:
@@ -60,6 +61,11 @@ def read_cuts(result_files: list[Path]) -> dict[int, Cut]:
                 cut.phases_ms["verified"] += [delay_ms + float(worker_ms) for worker_ms in share["worker_ms"]]
                 for snapshot_ms in share["worker_snapshot_ms"]:
                     cut.phases_ms["snapshot"].append(delay_ms + float(snapshot_ms))
+                for phase in ("computed", "accounts_written"):
+                    for risk_ms in share.get(f"{phase}_ms", []):
+                        cut.phases_ms[f"risk_{phase}"].append(delay_ms + float(risk_ms))
+                if "combined_ms" in share:
+                    cut.phases_ms["risk_combined"].append(delay_ms + float(share["combined_ms"]))
     return cuts
 
 
@@ -85,8 +91,9 @@ def print_phases(cuts: list[Cut]) -> None:
         ]
         print(f"{phase}: {' | '.join(columns)}")
     print("cut_ms:", *(f"{cut.get_duration_ms():.0f}" for cut in cuts))
-    if "snapshot" in slowest.phases_ms:
-        print("snapshot_ms:", *(f"{max(cut.phases_ms['snapshot']):.0f}" for cut in cuts))
+    for phase in ("snapshot", "risk_combined", "risk_accounts_written"):
+        if phase in slowest.phases_ms:
+            print(f"{phase}_ms:", *(f"{max(cut.phases_ms[phase]):.0f}" for cut in cuts if cut.phases_ms[phase]))
 
 
 def compute_usage(samples_file: Path, cuts: list[Cut]) -> dict[str, float]:

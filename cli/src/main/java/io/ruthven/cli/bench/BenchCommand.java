@@ -83,6 +83,9 @@ public final class BenchCommand extends BenchmarkCommand {
     private AmendmentMix.OriginalAge originalAge = AmendmentMix.OriginalAge.RECENT;
 
     @Mixin
+    private RiskJobOptions riskOptions;
+
+    @Mixin
     private ClientOptions clientOptions;
 
     @Override
@@ -180,12 +183,19 @@ public final class BenchCommand extends BenchmarkCommand {
         LocalClusterReplicas replicas = cluster == null ? null : new LocalClusterReplicas(cluster);
         try (RuthvenTarget target = new RuthvenTarget(client, replicas, consumers);
                 MainJob job = new MainJob(
-                        target, settings, new AmendmentMix(getAmendmentPercent(), originalAge), this::printMessage)) {
+                        target, settings, new AmendmentMix(getAmendmentPercent(), originalAge), this::printMessage);
+                RiskWorkers risk = riskOptions.createWorkers(job, jobOptions.getParentDirectory())) {
             loadData(job, target);
             if (usesLiveBook) {
                 target.startLiveBooks();
             }
+            if (risk != null) {
+                target.startSliceJob(risk);
+            }
             BenchmarkResults figures = runScenario(job, target, configFile).put("machine", machine);
+            if (risk != null) {
+                figures.putAll(risk.describeRuns());
+            }
             reportOptions.writeReports("ruthven bench: " + scenario, job.getChartData(), figures);
             return figures;
         }
@@ -213,6 +223,7 @@ public final class BenchCommand extends BenchmarkCommand {
         if (!isSharded && usesLiveBook && partitionCount > 1) {
             throw new UsageException("--live-book with --partitions requires a sharded cluster");
         }
+        riskOptions.checkOptions(isSharded, partitionCount);
         return new Consumers(settings.partition(), ownWorkerCount, settings.cutInterval());
     }
 

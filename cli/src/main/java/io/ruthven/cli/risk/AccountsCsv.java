@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.NumberOutput;
 
 /** Writes each account's figures as CSV, spelled as in the JSON report. An absent figure is empty. */
-final class AccountsCsv implements OrderedPipeline.BlockEncoder {
+public final class AccountsCsv implements OrderedPipeline.BlockEncoder {
     private static final int ACCOUNTS_PER_BLOCK = 2048;
     private static final List<String> COLUMNS = List.of(
             "account_id",
@@ -44,6 +44,11 @@ final class AccountsCsv implements OrderedPipeline.BlockEncoder {
         this.accounts = accounts;
         this.baseline = baseline;
         this.output = output;
+    }
+
+    /** Leaves {@code profit_since_eod} empty. */
+    public static void writeAccounts(RiskReport report, OutputStream output) throws IOException {
+        writeAccounts(report, EndOfDayBaseline.NONE, output);
     }
 
     static void writeAccounts(RiskReport report, EndOfDayBaseline baseline, OutputStream output) throws IOException {

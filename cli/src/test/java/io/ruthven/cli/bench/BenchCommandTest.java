@@ -81,6 +81,8 @@ class BenchCommandTest {
                 "--profile",
                 "clearing",
                 "--live-book",
+                "--risk",
+                "new",
                 "--scale",
                 "0.001",
                 "--shards",
@@ -96,6 +98,9 @@ class BenchCommandTest {
         assertThat(json.get("cut_rows").asInt()).isGreaterThanOrEqualTo(5000);
         assertThat(json.get("cuts").get(0).get("worker_ms").size()).isEqualTo(4);
         assertThat(json.get("snapshot_ms").get("count").asInt()).isPositive();
+        assertThat(json.get("risk_combined_ms").get("count").asInt())
+                .isEqualTo(json.get("risk_runs").size())
+                .isPositive();
         assertThat(json.get("burst_fills_per_second").asLong()).isPositive();
     }
 

@@ -4,6 +4,7 @@ import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.changes.LiveBook;
 import io.ruthven.client.cut.CutClient;
 import io.ruthven.client.snapshot.BookSnapshot;
+import io.ruthven.loadgen.verify.ReferenceModel;
 import io.ruthven.loadgen.verify.VerificationException;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutContents;
@@ -11,6 +12,7 @@ import io.ruthven.protocol.slice.SliceRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Consumers that divide the slices of each cut. Each has its own client, threads and connections. */
@@ -19,7 +21,10 @@ final class CutWorkers implements AutoCloseable {
     record Delivery<T extends CutContents>(T contents, long endNs) {}
 
     /** {@code snapshots} is empty without live books. */
-    record Deliveries(List<Delivery<Cut>> cuts, List<Delivery<BookSnapshot>> snapshots) {}
+    record Deliveries(
+            List<Delivery<Cut>> cuts,
+            List<Delivery<BookSnapshot>> snapshots,
+            CompletableFuture<Consumer<ReferenceModel>> jobCheck) {}
 
     private record Worker(RuthvenClient client, CutClient cutClient, SliceRange slices) {}
 
@@ -36,7 +41,8 @@ final class CutWorkers implements AutoCloseable {
 
     /** Gives each worker a live book of its slices, which stops with its client. */
     void startLiveBooks(String requestId, String marksVersion) {
-        List<Delivery<Cut>> cuts = takeCut(requestId, marksVersion).cuts();
+        List<Delivery<Cut>> cuts =
+                takeCut(requestId, marksVersion, SliceJob.NONE).cuts();
         for (int index = 0; index < workers.size(); index++) {
             try (Cut cut = cuts.get(index).contents) {
                 liveBooks.add(workers.get(index).client.getHistoryClient().startLiveBook(cut));
@@ -45,14 +51,16 @@ final class CutWorkers implements AutoCloseable {
     }
 
     /** Has all workers request the cut at once, and its snapshot if they have live books. */
-    Deliveries takeCut(String requestId, String marksVersion) {
+    Deliveries takeCut(String requestId, String marksVersion, SliceJob job) {
         var snapshots = requestAll(liveBooks, book -> book.createSnapshot(requestId, marksVersion));
         var cuts = liveBooks.isEmpty()
                 ? requestAll(workers, worker -> worker.cutClient.createCut(requestId, marksVersion, worker.slices))
                 : requestAll(liveBooks, book -> book.createCut(requestId, marksVersion));
+        var jobCheck = job.startRun(liveBooks.isEmpty() ? listContents(cuts) : listContents(snapshots));
         Deliveries deliveries = new Deliveries(
                 cuts.stream().map(CompletableFuture::join).toList(),
-                snapshots.stream().map(CompletableFuture::join).toList());
+                snapshots.stream().map(CompletableFuture::join).toList(),
+                jobCheck);
         checkCuts(deliveries.cuts);
         checkSnapshots(deliveries);
         return deliveries;
@@ -62,6 +70,13 @@ final class CutWorkers implements AutoCloseable {
             List<S> sources, Function<S, CompletableFuture<T>> request) {
         return sources.stream()
                 .map(source -> request.apply(source).thenApply(contents -> new Delivery<>(contents, System.nanoTime())))
+                .toList();
+    }
+
+    private static <T extends CutContents> List<CompletableFuture<CutContents>> listContents(
+            List<CompletableFuture<Delivery<T>>> deliveries) {
+        return deliveries.stream()
+                .map(delivery -> delivery.<CutContents>thenApply(Delivery::contents))
                 .toList();
     }
 

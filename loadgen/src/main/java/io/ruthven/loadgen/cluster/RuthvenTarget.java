@@ -121,10 +121,19 @@ public final class RuthvenTarget implements Target, AutoCloseable {
      * one worker, and must have one partition. Call this before the threads that take cuts start.
      */
     public void startLiveBooks() {
+        getSlicedCuts().startLiveBooks(MARKS_VERSION);
+    }
+
+    /** Makes {@link #takeCut} start {@code job}. It has the preconditions of {@link #startLiveBooks}, and comes after it. */
+    public void startSliceJob(SliceJob job) {
+        getSlicedCuts().startJob(job, MARKS_VERSION);
+    }
+
+    private SlicedCuts getSlicedCuts() {
         if (slicedCuts == null) {
             slicedCuts = new SlicedCuts(client, Consumers.SINGLE, 1);
         }
-        slicedCuts.startLiveBooks(MARKS_VERSION);
+        return slicedCuts;
     }
 
     /** Downloads and verifies every byte of a retained cut, and returns its root checksum. */

@@ -26,6 +26,7 @@ final class SlicedCuts implements AutoCloseable {
     private final Platform platform;
     private final CutWorkers workers;
     private @Nullable SliceChecker checker;
+    private SliceJob job = SliceJob.NONE;
 
     SlicedCuts(RuthvenClient client, Consumers consumers, int sliceCount) {
         this.consumers = consumers;
@@ -62,8 +63,17 @@ final class SlicedCuts implements AutoCloseable {
         workers.startLiveBooks(awaitRequestId(), marksVersion);
     }
 
+    /** Runs {@code newJob} on one cut that is not checked, and from then on on every cut. */
+    void startJob(SliceJob newJob, String marksVersion) {
+        job = newJob;
+        CutWorkers.Deliveries deliveries = workers.takeCut(awaitRequestId(), marksVersion, job);
+        deliveries.jobCheck().join();
+        deliveries.cuts().forEach(cut -> cut.contents().close());
+        deliveries.snapshots().forEach(snapshot -> snapshot.contents().close());
+    }
+
     DeliveredCut takeCut(String requestId, String marksVersion) {
-        CutWorkers.Deliveries deliveries = workers.takeCut(requestId, marksVersion);
+        CutWorkers.Deliveries deliveries = workers.takeCut(requestId, marksVersion, job);
         List<Cut> cuts =
                 deliveries.cuts().stream().map(CutWorkers.Delivery::contents).toList();
         List<BookSnapshot> snapshots = deliveries.snapshots().stream()
@@ -83,7 +93,11 @@ final class SlicedCuts implements AutoCloseable {
                                 .map(CutWorkers.Delivery::endNs)
                                 .toList(),
                         snapshots.stream().filter(BookSnapshot::isDownloaded).count()),
-                model -> checkCuts(cuts, snapshots, model));
+                model -> {
+                    // First, because the job needs the cuts, which their check closes.
+                    deliveries.jobCheck().join().accept(model);
+                    checkCuts(cuts, snapshots, model);
+                });
     }
 
     private void checkCuts(List<Cut> cuts, List<BookSnapshot> snapshots, ReferenceModel model) {

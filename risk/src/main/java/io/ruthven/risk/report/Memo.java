@@ -13,7 +13,7 @@ final class Memo<V> {
         if (value == null || !newKey.equals(key)) {
             // The old value may be as large as the new one.
             value = null;
-            value = computation.get();
+            value = ParallelLoop.computeInPool(computation);
             key = newKey;
         }
         return value;
