@@ -1,6 +1,5 @@
 package io.ruthven.shard;
 
-import io.ruthven.protocol.command.CheckpointSlices;
 import io.ruthven.protocol.command.FileReport;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.RegisterShard;
@@ -52,6 +51,9 @@ final class CheckpointWriter {
     /** A replay writes only the retained checkpoints and this many of the newest. */
     private static final int NEWEST_CHECKPOINT_COUNT = 2;
 
+/** A long write is reported in steps of this size, which show its progress to a backup. */
+private static final long REPORT_INTERVAL_BYTES = 64 << 20;
+
     private final Context context;
     private final EventLoop loop;
     private @Nullable Job job;
@@ -66,7 +68,7 @@ final class CheckpointWriter {
         if (job == null) {
             return true;
         }
-        boolean isCheckpoint = page.event() != null && page.event().command() instanceof CheckpointSlices;
+        boolean isCheckpoint = page.event() != null && page.event().isSliceCheckpoint();
         boolean isAdmitted = !isCheckpoint && (!job.hasSnapshots() || changeBytes <= job.allowedChangeBytes);
         job.isUrgent = !isAdmitted;
         job.allowedChangeBytes -= isAdmitted ? changeBytes : 0;
@@ -126,6 +128,8 @@ final class CheckpointWriter {
         private int encodingCount;
         private int writingCount;
         private long imageBytes;
+private int reportedCount;
+private long unreportedBytes;
         private long allowedChangeBytes;
         private volatile boolean isUrgent;
 
@@ -193,19 +197,28 @@ final class CheckpointWriter {
                 imageBytes -= image.getRowBytes();
                 if (file != null) {
                     writtenFiles.add(file);
-                }
+unreportedBytes += file.size();
+}
+if (unreportedBytes >= REPORT_INTERVAL_BYTES) {
+reportFiles();
+}
                 advanceJob();
             });
         }
 
-        private void finishJob() {
-            job = null;
-            for (int start = 0; start < writtenFiles.size(); start += FileReport.MAX_FILE_COUNT) {
+        private void reportFiles() {
+for (int start = reportedCount; start < writtenFiles.size(); start += FileReport.MAX_FILE_COUNT) {
                 sendReport(
                         watermark.position(),
-                        writtenFiles.subList(start, Math.min(writtenFiles.size(), start + FileReport.MAX_FILE_COUNT)),
-                        changeDigests);
-            }
+                        List.copyOf(writtenFiles.subList(start, Math.min(writtenFiles.size(), start + FileReport.MAX_FILE_COUNT))), changeDigests);
+}
+reportedCount = writtenFiles.size();
+unreportedBytes = 0;
+}
+
+private void finishJob() {
+job = null;
+reportFiles();
             if (!writtenFiles.isEmpty()) {
                 LOG.info(
                         "Slice checkpoint {}: encoded_ms={} written_ms={} slices={} rows={} bytes={}",

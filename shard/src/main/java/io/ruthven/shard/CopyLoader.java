@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates copies from the server's own files, else from a peer's, else empty at position 0. Runs on the client's loop. */
@@ -62,9 +63,16 @@ final class CopyLoader {
         });
     }
 
-    /** Like {@link #loadCopies}, from the server's own files below {@code endPosition}. */
-    void loadEarlierCopies(List<Integer> slices, long endPosition, Consumer<Batch> onLoaded) {
-        loadBatch(slices, slice -> listBases(slice, endPosition), false, onLoaded);
+    /** Like {@link #loadCopies}, from the server's own files at or below {@code position}. */
+    void loadEarlierCopies(List<Integer> slices, long position, Consumer<Batch> onLoaded) {
+        loadBatch(slices, slice -> Stream.concat(streamExactBase(slice, position), listBases(slice, position).stream()).toList(), false, onLoaded);
+    }
+
+    /** Such a file needs no replay, so it serves also where the history is deleted. */
+    private Stream<Base> streamExactBase(int slice, long position) {
+        return link.getStatus().checkpoints().stream()
+                .filter(checkpoint -> checkpoint.getPosition() == position && checkpoint.findFile(slice) != null)
+                .map(checkpoint -> new Base(checkpoint.watermark(), checkpoint.findFile(slice)));
     }
 
     private void loadBatch(

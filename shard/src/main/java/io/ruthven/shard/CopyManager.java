@@ -2,6 +2,7 @@ package io.ruthven.shard;
 
 import io.ruthven.protocol.command.AssignCopy;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.DescribeCut;
 import io.ruthven.protocol.command.DurabilityCommand;
 import io.ruthven.protocol.command.JoinCopies;
 import io.ruthven.protocol.command.RegisterShard;
@@ -245,7 +246,7 @@ final class CopyManager implements FeedApplier.Host, FileKeeper.Host {
 
     private static boolean changesStatus(Command command) {
         return command instanceof DurabilityCommand
-                || command instanceof AssignCopy
+                || command instanceof AssignCopy || command instanceof DescribeCut
                 || command instanceof RegisterShard;
     }
 

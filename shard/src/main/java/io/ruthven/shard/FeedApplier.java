@@ -3,7 +3,6 @@ package io.ruthven.shard;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.feed.FeedListener;
 import io.ruthven.client.feed.FeedSubscription;
-import io.ruthven.protocol.command.CheckpointSlices;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.feed.FeedEvent;
@@ -210,9 +209,10 @@ final class FeedApplier implements FeedListener {
         FeedEvent event = page.event();
         if (event != null) {
             tasks.addAll(host.startEvent(this, watermark, event));
-            if (event.command() instanceof CheckpointSlices) {
+            if (event.isSliceCheckpoint()) {
                 tasks.add(checkpoints.startCheckpoint(watermark, copies.values(), this::dispatchPages));
-            } else if (queued.cutPhases != null && !selector.canSkipCut(page.position())) {
+            }
+if (queued.cutPhases != null && !selector.canSkipCut(page.position())) {
                 isBlocked = true;
                 tasks.add(createCutTask(watermark, queued.cutPhases));
             }

@@ -9,14 +9,14 @@ import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request.SubscribeToFeed;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Response.Failure;
+import io.ruthven.protocol.wire.SliceStatus;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.rows.cut.PieceRenderer;
-import io.ruthven.rows.slice.Slice;
+import io.ruthven.rows.cut.RenderedPiece;
 import io.ruthven.rows.slice.SliceSnapshot;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.server.cut.PieceSource.HeldPiece;
 import io.ruthven.shard.SliceCopies.Copy;
-import io.ruthven.shard.extension.EventTask;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -26,13 +26,14 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Renders the pieces of a cut that the server no longer keeps, on request. It replays temporary copies from the server's
+ * Renders the pieces of a cut that the server no longer keeps, on request, and those of new past cuts. It replays temporary copies from the server's
  * own files, one batch of slices at a time, so that no second table is in memory. Runs on the client's loop.
  */
 final class PieceRebuilder {
@@ -64,6 +65,7 @@ final class PieceRebuilder {
     }
 
     private final RuthvenClient client;
+private final PastCutReporter pastCuts;
     private final EventLoop loop;
     private final SliceCopies threads;
     private final CopyManager copies;
@@ -88,6 +90,7 @@ final class PieceRebuilder {
 
     PieceRebuilder(FeedApplier.Context context, CopyManager copies, ShardLimits limits) {
         this.copies = copies;
+pastCuts = new PastCutReporter(context.link(), this::discardPiece);
         maxBytes = limits.getMaxImageBytes();
         startDelayNs = START_DELAY_RETRY_COUNT * limits.store().retryIntervalNs();
         client = context.link().getClient();
@@ -129,6 +132,14 @@ final class PieceRebuilder {
         });
     }
 
+    /** Starts to rebuild the past cuts of the current status. */
+    void reconcilePastCuts() {
+                if (!isRunning && pastCuts.findDueCut() != null) {
+            isRunning = true;
+            startBatch();
+        }
+    }
+
     /** Adds the slices that are not yet requested, as far as they fit: a download asks for only a few at a time. */
     private void startBatch() {
         long position = waitingPieces.keySet().stream()
@@ -137,18 +148,22 @@ final class PieceRebuilder {
                         demands.getOrDefault(candidate, new Demand(0, 0)).isPersistent(startDelayNs))
                 .findFirst()
                 .orElse(-1);
-        if (position < 0) {
-            isRunning = false;
-            return;
-        }
-        List<Integer> candidates = Stream.concat(
-                        waitingPieces.keySet().stream()
-                                .filter(key -> key.position == position)
-                                .map(PieceKey::slice),
+        SliceStatus.PastCut pastCut = pastCuts.findDueCut();
+        if (pastCut != null && (position < 0 || pastCuts.isAwaited(position))) {
+            loadBatch(pastCut.position(), copies.listRankedSlices().stream().filter(pastCut.slices()::contains).toList());
+        } else if (position >= 0) {
+            loadBatch(position, Stream.concat(
+                        waitingPieces.keySet().stream().filter(key -> key.position == position).map(PieceKey::slice),
                         copies.listRankedSlices().stream())
                 .distinct()
                 .filter(slice -> !keptPieces.containsKey(new PieceKey(position, slice)))
-                .toList();
+                .toList());
+        } else {
+            isRunning = false;
+        }
+    }
+
+    private void loadBatch(long position, List<Integer> candidates) {
         List<Integer> slices = new ArrayList<>();
         long byteCount = 0;
         for (int slice : candidates) {
@@ -163,12 +178,20 @@ final class PieceRebuilder {
     }
 
     private void keepPiece(PieceKey key, HeldPiece piece) {
-        keptPieces.put(key, piece);
+        discardPiece(key.position, key.slice);
+keptPieces.put(key, piece);
         CompletableFuture<HeldPiece> result = waitingPieces.remove(key);
         if (result != null) {
             result.complete(piece);
         }
         loop.schedule(KEPT_PIECE_TIMEOUT_NS, () -> releasePiece(key, piece));
+    }
+
+    private void discardPiece(long position, int slice) {
+        HeldPiece piece = keptPieces.remove(new PieceKey(position, slice));
+        if (piece != null) {
+            piece.piece().release();
+        }
     }
 
     private void releasePiece(PieceKey key, HeldPiece piece) {
@@ -190,6 +213,9 @@ final class PieceRebuilder {
     }
 
     private long measureIdleNs(long position) {
+if (pastCuts.isAwaited(position)) {
+return 0;
+}
         Demand demand = demands.get(position);
         return demand == null ? Long.MAX_VALUE : getNowNs() - demand.lastNs;
     }
@@ -203,7 +229,7 @@ final class PieceRebuilder {
     }
 
     /** One batch, from its bases to the cut. */
-    private final class Replay implements FeedListener, EventTask {
+    private final class Replay implements FeedListener {
         private final long position;
         private final List<Integer> slices;
         private final Watermark start;
@@ -212,7 +238,6 @@ final class PieceRebuilder {
         private @Nullable FeedSubscription subscription;
         private int queuedPageCount;
         private boolean isPaused;
-        private long term;
 
         Replay(long position, List<Integer> slices, CopyLoader.Batch batch) {
             this.position = position;
@@ -222,7 +247,7 @@ final class PieceRebuilder {
         }
 
         void start() {
-            if (temporaryCopies.isEmpty() || start.position() >= position) {
+            if (temporaryCopies.isEmpty() || start.position() > position) {
                 finishBatch(ErrorCode.CUT_EXPIRED, "has no slice file before cut " + position);
                 return;
             }
@@ -231,8 +256,11 @@ final class PieceRebuilder {
                     temporaryCopies.size(),
                     position,
                     start.position());
-            SubscribeToFeed request =
-                    new SubscribeToFeed(start, threads.getSliceCount(), List.copyOf(temporaryCopies.keySet()));
+            if (start.position() == position) {
+                takeSnapshots(start.term());
+                return;
+            }
+            SubscribeToFeed request = new SubscribeToFeed(start, threads.getSliceCount(), List.copyOf(temporaryCopies.keySet()), false, position);
             subscription = FeedSubscription.start(client, loop, request, shardId, this);
         }
 
@@ -252,13 +280,8 @@ final class PieceRebuilder {
                 return !isPaused;
             }
             feed.close();
-            if (page.position() == position && FeedApplier.isCut(page)) {
-                term = page.term();
-                threads.applyPage(temporaryCopies, page, List.of(this), this::finishEvent);
-            } else {
-                finishBatch(ErrorCode.CUT_EXPIRED, "finds no cut at position " + position);
-            }
-            return false;
+            threads.applyPage(temporaryCopies, page, List.of(), () -> takeSnapshots(page.term()));
+return false;
         }
 
         @Override
@@ -266,16 +289,25 @@ final class PieceRebuilder {
             finishBatch(ErrorCode.CUT_EXPIRED, "cannot rebuild cut " + position + ": " + failure.message());
         }
 
-        @Override
-        public void visitCopy(int slice, Slice copy) {
-            snapshots.put(slice, copy.takeSnapshot());
+        private void takeSnapshots(long term) {
+            AtomicInteger remainingCount = new AtomicInteger(temporaryCopies.size());
+            Runnable onVisited = () -> {
+                if (remainingCount.decrementAndGet() == 0) {
+                    loop.execute(() -> renderPieces(term));
+                }
+            };
+            temporaryCopies.forEach((slice, copy) -> threads.readCopy(copy, contents -> {
+                snapshots.put(slice, contents.takeSnapshot());
+                onVisited.run();
+            }, onVisited));
         }
 
-        @Override
-        public void finishEvent() {
+        private void renderPieces(long term) {
             evictPieces();
-            snapshots.forEach((slice, snapshot) ->
-                    keepPiece(new PieceKey(position, slice), new HeldPiece(term, renderer.renderSlice(snapshot))));
+            Map<Integer, RenderedPiece> pieces = new TreeMap<>();
+            snapshots.forEach((slice, snapshot) -> pieces.put(slice, renderer.renderSlice(snapshot)));
+            pastCuts.reportPieces(position, pieces, snapshots);
+            pieces.forEach((slice, piece) -> keepPiece(new PieceKey(position, slice), new HeldPiece(term, piece)));
             finishBatch(ErrorCode.UNAVAILABLE, "has failed to rebuild a slice of cut " + position);
         }
 
@@ -294,6 +326,7 @@ final class PieceRebuilder {
         /** Fails the requests of the batch that have no piece. The next batch follows the render, which frees the pages. */
         private void finishBatch(ErrorCode code, String predicate) {
             temporaryCopies.values().forEach(threads::discardCopy);
+pastCuts.recordAttempt(position, slices);
             for (int slice : slices) {
                 CompletableFuture<HeldPiece> result = waitingPieces.remove(new PieceKey(position, slice));
                 if (result != null) {

@@ -10,6 +10,7 @@ import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.SliceStatus;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.runtime.EventLoop;
+import io.ruthven.shard.file.ShardIdentity;
 import io.ruthven.shard.file.SliceFileName;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.sealed.SealedFileNames;

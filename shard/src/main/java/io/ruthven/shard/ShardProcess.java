@@ -11,6 +11,7 @@ import io.ruthven.server.process.ServerProcess;
 import io.ruthven.server.security.PrincipalFile;
 import io.ruthven.server.settings.ReplicaSettings;
 import io.ruthven.server.settings.ShardSettings;
+import io.ruthven.shard.file.ShardIdentity;
 import io.ruthven.shard.file.SliceRewind;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.DiskDirectory;

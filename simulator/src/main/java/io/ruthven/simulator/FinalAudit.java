@@ -56,18 +56,18 @@ public final class FinalAudit {
 
     /** Only a deletion that overtakes the request may refuse a cut at the oldest position that the cluster reports. */
     private void auditOldestCut() {
-        if (cluster.getModel().isVersion1() || cluster.isSharded()) {
+        if (cluster.getModel().isVersion1()) {
             return;
         }
         SimulatedClient client = cluster.startClient(ClientSettings.DEFAULT);
         long oldestPosition = readOldestPosition(client);
-        long position = Math.max(1, oldestPosition);
+        long position = Math.max(cluster.getFirstCutPosition(), oldestPosition);
         // A released end-of-day cut does not return.
         while (cluster.getModel().findMarksVersion(position).isPresent()
                 && position < cluster.getModel().getPosition()) {
             position++;
         }
-        if (cluster.awaitResult(client.createCutAt("oldest-" + position, position))
+        if (cluster.awaitResult(client.createCutAt("oldest-" + position, position, cluster.isSharded()))
                         .isEmpty()
                 && readOldestPosition(client) <= position) {
             throw new AssertionError("no cut at position " + position + "; the oldest position is " + oldestPosition);

@@ -76,7 +76,7 @@ final class Scenario {
     /** Pins and closes {@code tradeDate}, and returns the position of the pin. */
     long runEndOfDay(LocalDate tradeDate) {
         long position = submitCommand(
-                        new PinEndOfDay(tradeDate, "eod-" + tradeDate, "", CreateCut.FORMAT_VERSION, false, true))
+                        new PinEndOfDay(tradeDate, "eod-" + tradeDate, "", cluster.getCutFormat(), false, true))
                 .position();
         assertThat(submitCommand(new CloseDates(tradeDate, position, "", true)).isSuccess())
                 .isTrue();

@@ -49,6 +49,7 @@ import io.ruthven.state.catalog.CutCatalog;
 import io.ruthven.state.catalog.LogState;
 import io.ruthven.state.catalog.MarksCatalog;
 import io.ruthven.state.catalog.ReferenceCatalog;
+import io.ruthven.state.catalog.ShardCatalog;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -125,9 +126,6 @@ final class AdminCommandHandler {
     }
 
     private Result applyCommand(Command command) {
-        if (isSharded() && needsLocalRows(command)) {
-            return Result.ofRejected(Reason.UNSUPPORTED_WHEN_SHARDED);
-        }
         Ledger ledger = state.getLedger();
         return switch (command.getType()) {
             case PUT_INSTRUMENT -> ledger.putInstrument(((PutInstrument) command).instrument());
@@ -200,13 +198,6 @@ final class AdminCommandHandler {
                     QUANTITY_CANCEL,
                     ALIASED_GROUP -> throw new IllegalArgumentException(command.getType() + " is a booking");
         };
-    }
-
-    /** Shard servers render only the cuts at markers. */
-    private static boolean needsLocalRows(Command command) {
-        return command instanceof DeleteHistory
-                || command instanceof CreatePastCut
-                || (command instanceof ChecksumReport report && report.subject() == ChecksumReport.Subject.CUT);
     }
 
     private Result markRead(MarkRead marker) {
@@ -392,9 +383,16 @@ final class AdminCommandHandler {
             return Result.ofRejected(Reason.HISTORY_DELETED);
         }
         boolean isFormat2 = request.prefersFormat2() && position >= log.getVersion4Position();
+        ShardCatalog shards = catalogs.findShards();
+        if (shards != null && position < shards.getStartPosition()) {
+            return Result.ofRejected(Reason.UNSUPPORTED_WHEN_SHARDED);
+        }
+        if (shards != null && !isFormat2 && cuts.findCut(position) == null) {
+            return Result.ofRejected(Reason.CUT_FORMAT_2_REQUIRED);
+        }
         CreateCut cut =
                 new CreateCut(request.requestId(), "", isFormat2 ? CutRoot.FORMAT_VERSION : CreateCut.FORMAT_VERSION);
-        return cuts.addPastCut(describeRequest(position, cut, "", null), log.getVersion())
+        return catalogs.addPastCut(describeRequest(position, cut, "", null))
                 ? Result.ofDuplicate(position)
                 : Result.ofRejected(Reason.CUT_EXPIRED);
     }
@@ -470,6 +468,9 @@ final class AdminCommandHandler {
     }
 
     private Result addReport(ChecksumReport report) {
+        if (isSharded() && report.subject() == ChecksumReport.Subject.CUT) {
+            return Result.ofRejected(Reason.UNSUPPORTED_WHEN_SHARDED);
+        }
         String confirmed = catalogs.findChecksum(report.subject(), report.position());
         if (confirmed == null) {
             return Result.ofRejected(Reason.CUT_NOT_FOUND);

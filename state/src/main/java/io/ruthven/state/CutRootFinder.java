@@ -4,7 +4,10 @@ import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.history.RecordKind;
+import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.CutCatalog;
+import io.ruthven.state.catalog.ShardCatalog;
+import io.ruthven.state.catalog.SliceCheckpoint;
 import io.ruthven.state.history.FillHistory;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -12,7 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
-/** Finds the roots of sharded cuts: the latest in memory, and the others in the history. */
+/** Finds the roots of sharded cuts: the latest in memory, those of an end of day with their slice checkpoint, and the others in the history. */
 final class CutRootFinder {
     private static final int CACHED_ROOT_COUNT = 32;
 
@@ -30,8 +33,15 @@ final class CutRootFinder {
         }
     }
 
-    /** Implements {@link StateMachine#findCutRoot}. Takes ownership of {@code cuts}. */
-    CompletableFuture<Optional<CutRoot>> findRoot(CutCatalog cuts, long position, Executor workers) {
+    /** Implements {@link StateMachine#findCutRoot}. */
+    CompletableFuture<Optional<CutRoot>> findRoot(Catalogs catalogs, long position, Executor workers) {
+        ShardCatalog shards = catalogs.findShards();
+        SliceCheckpoint checkpoint = shards == null ? null : shards.getDurability().findCheckpoint(position);
+        CutRoot pinned = checkpoint == null ? null : checkpoint.findRoot();
+        if (pinned != null) {
+            return CompletableFuture.completedFuture(Optional.of(pinned));
+        }
+        CutCatalog cuts = catalogs.getCuts().copy();
         if (cuts.isInMemory(position)) {
             if (cuts.findRootPosition(position) == 0) {
                 return CompletableFuture.completedFuture(Optional.empty());

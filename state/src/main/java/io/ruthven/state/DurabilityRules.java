@@ -76,8 +76,7 @@ final class DurabilityRules {
         } else if (command instanceof DrainShard drain) {
             return drainShard(drain);
         } else if (command instanceof CheckpointSlices checkpoint) {
-            durability.addCheckpoint(
-                    SliceCheckpoint.createEmpty(position, checkpoint.isRetained(), catalogs.captureSliceDigests()));
+            catalogs.addSliceCheckpoint(checkpoint.retention());
             addVoterCheckpoint.run();
         } else if (command instanceof RetractHeld retraction) {
             durability.clearSlices(

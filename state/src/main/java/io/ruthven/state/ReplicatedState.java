@@ -11,9 +11,11 @@ import io.ruthven.state.booking.Ledger;
 import io.ruthven.state.booking.context.HistoryRecorder;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.ReferenceCatalog;
+import io.ruthven.state.catalog.ShardCatalog;
 import io.ruthven.state.history.FillHistory;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Objects;
 
 /** The parts of the state, wired together. */
 final class ReplicatedState {
@@ -55,6 +57,10 @@ final class ReplicatedState {
         checkVersion(genesis);
         boolean isFirst = catalogs.getLog().getGenesis() == null;
         int previousVersion = catalogs.getLog().getVersion();
+        ShardCatalog shards = catalogs.findShards();
+        if (shards != null && !genesis.clusterId().equals(Objects.requireNonNull(catalogs.getLog().getGenesis()).clusterId())) {
+            shards.clearServers();
+        }
         catalogs.getLog().setGenesis(genesis);
         if (isFirst) {
             // No command applies before the first genesis, so the unseeded tables are empty.

@@ -335,7 +335,7 @@ public final class StateMachine {
      * The future is already complete for a recent cut. Otherwise {@code workers} read the disk, and may fail it.
      */
     public CompletableFuture<Optional<CutRoot>> findCutRoot(long position, Executor workers) {
-        return cutRoots.findRoot(getCuts(), position, workers);
+        return cutRoots.findRoot(catalogs, position, workers);
     }
 
     /** Returns what the voters have confirmed of a sharded cut whose slices are still unconfirmed, and otherwise null. */

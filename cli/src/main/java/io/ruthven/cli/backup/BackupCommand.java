@@ -12,18 +12,14 @@ import io.ruthven.cli.storage.WorkingDirectory;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
-import io.ruthven.client.transport.Dialer;
-import io.ruthven.protocol.command.Checkpoint;
-import io.ruthven.protocol.command.Result;
 import io.ruthven.runtime.Platform;
 import io.ruthven.runtime.nio.NioPlatform;
 import io.ruthven.server.backup.OfflineBackup;
 import io.ruthven.server.process.ResumeMemory;
 import io.ruthven.server.settings.ReplicaSettings;
 import io.ruthven.server.store.Backup;
-import io.ruthven.server.store.BackupDownload;
-import io.ruthven.server.store.FileSource;
-import io.ruthven.server.store.RemoteFileSource;
+import io.ruthven.shard.file.SliceBackup;
+import io.ruthven.shard.file.SliceCollector;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.DiskDirectory;
 import io.ruthven.storage.log.LogReader;
@@ -32,10 +28,13 @@ import io.ruthven.storage.sealed.SealedFileNames;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +47,7 @@ import picocli.CommandLine.Option;
         name = "backup",
         description = "Copy a cluster's positions, fill history and retained cuts, and verify the copy.")
 public final class BackupCommand extends BaseCommand {
-    private static final int MAX_DOWNLOAD_COUNT = 3;
+    
 
     /** What an interrupted backup can leave. */
     private static final Set<String> OWN_ENTRIES = Set.of(
@@ -56,7 +55,7 @@ public final class BackupCommand extends BaseCommand {
             SealedFileNames.CHECKPOINTS,
             SealedFileNames.HISTORY,
             SealedFileNames.INDEX,
-            SealedFileNames.FILE_LIST,
+            SealedFileNames.FILE_LIST, SealedFileNames.SLICES,
             SealedFileNames.SCRATCH,
             "lock",
             "lost+found");
@@ -98,6 +97,14 @@ public final class BackupCommand extends BaseCommand {
             description =
                     "With --data-directory: leave out the closed history and cuts through the last cold file that is missing.")
     private boolean omitsMissingHistory;
+
+    @Option(names = "--slice-directory", paramLabel = "DIR",
+            description = "With --data-directory of a sharded cluster: a shard server's data directory or an earlier backup. Repeat it to cover every slice.")
+    private List<Path> sliceDirectories = new ArrayList<>();
+
+    @Option(names = "--rebuild-missing-slices",
+            description = "With --data-directory: leave out the slice files that are missing, if the restored cluster can compute them from the history.")
+    private boolean rebuildsMissingSlices;
 
     @Option(
             names = "--unit-change-results",
@@ -168,6 +175,9 @@ public final class BackupCommand extends BaseCommand {
         if (archiveDirectory != null) {
             throw new UsageException("--archive-directory needs --data-directory");
         }
+        if (!sliceDirectories.isEmpty() || rebuildsMissingSlices) {
+            throw new UsageException("--slice-directory and --rebuild-missing-slices need --data-directory");
+        }
         if (previous == null) {
             return copyCluster(outputDirectory, null);
         }
@@ -181,7 +191,7 @@ public final class BackupCommand extends BaseCommand {
     private BackupManifest copyCluster(Path outputDirectory, @Nullable PreviousBackup previousBackup)
             throws IOException {
         ClusterConfig config = clientOptions.loadConfig();
-        Backup.refuseIfSharded(!config.getShards().isEmpty());
+        
         ClientSettings settings = clientOptions.createSettings(config);
         List<Integer> learnerIds = settings.selectReplicaIds(config).stream()
                 .filter(config::isLearner)
@@ -192,42 +202,19 @@ public final class BackupCommand extends BaseCommand {
                         learnerIds.isEmpty()
                                 ? settings
                                 : settings.withSite(null).withReplica(ClientSettings.ANY_REPLICA));
-                DataDirectory directory = DiskDirectory.open(outputDirectory)) {
-            Result checkpoint = client.submit(new Checkpoint()).join();
-            if (!checkpoint.isSuccess()) {
-                throw new CommandFailedException(
-                        "cannot log a checkpoint: " + checkpoint.reason().getDescription());
-            }
+                DataDirectory directory = DiskDirectory.open(outputDirectory);
+                FileWorkers workers = new FileWorkers()) {
+            ClusterBackup cluster = new ClusterBackup(client, learnerIds, directory, clientOptions.getTimeout(), workers, this::printMessage);
+            long minPosition = cluster.logCheckpoint();
             if (previousBackup != null) {
                 previousBackup.linkFiles(outputDirectory);
             }
-            for (int count = 0; count < MAX_DOWNLOAD_COUNT; count++) {
-                Backup backup = downloadBackup(client, learnerIds, directory, checkpoint.position());
-                if (backup.deleteCorruptFiles()) {
-                    return completeBackup(backup);
-                }
+            Backup backup = cluster.downloadFiles(minPosition);
+            if (backup == null) {
+                throw new CommandFailedException("files in " + outputDirectory + " fail their checksums after " + ClusterBackup.MAX_DOWNLOAD_COUNT + " downloads");
             }
+            return completeBackup(backup, workers, slices -> {});
         }
-        throw new CommandFailedException(
-                "files in " + outputDirectory + " fail their checksums after " + MAX_DOWNLOAD_COUNT + " downloads");
-    }
-
-    private Backup downloadBackup(
-            RuthvenClient client, List<Integer> learnerIds, DataDirectory directory, long minPosition) {
-        Dialer dialer = new Dialer(client.getPlatform(), client.getConfig());
-        List<FileSource> replicas = Stream.concat(learnerIds.stream(), client.getConfig().getReplicaIds().stream())
-                .<FileSource>map(
-                        replicaId -> new RemoteFileSource(dialer, client.getLoop(), replicaId, client::getClusterId))
-                .toList();
-        BackupDownload download = new BackupDownload(
-                client.getPlatform(),
-                client.getLoop(),
-                directory,
-                replicas,
-                minPosition,
-                clientOptions.getTimeout(),
-                this::printMessage);
-        return new Backup(directory, download.downloadFiles().join(), this::printMessage);
     }
 
     private BackupManifest copyDisk(Path disk, Path outputDirectory) {
@@ -241,9 +228,15 @@ public final class BackupCommand extends BaseCommand {
         if (!Files.isDirectory(disk.resolve("log"))) {
             throw new UsageException("--data-directory " + disk + " is not a replica's: it has no directory log");
         }
+        for (Path sliceDirectory : sliceDirectories) {
+            if (!Files.isDirectory(sliceDirectory)) {
+                throw new UsageException("--slice-directory " + sliceDirectory + " does not exist");
+            }
+        }
         CompletableFuture<Long> fatalError = new CompletableFuture<>();
         try (DataDirectory source = DiskDirectory.open(disk);
-                DataDirectory target = DiskDirectory.open(outputDirectory)) {
+                DataDirectory target = DiskDirectory.open(outputDirectory);
+FileWorkers workers = new FileWorkers()) {
             LogReader log = new LogReader(source);
             String possibleLoss = ResumeMemory.describePossibleLoss(disk, log);
             if (possibleLoss != null && !allowsDamagedLog) {
@@ -262,7 +255,7 @@ public final class BackupCommand extends BaseCommand {
                                         log,
                                         archive,
                                         omitsMissingHistory,
-                                        ReplicaSettings.parseUnitChangeResults(unitChangeResults)),
+                                        ReplicaSettings.parseUnitChangeResults(unitChangeResults), new SliceCollector(sliceDirectories.stream().<DataDirectory>map(DiskDirectory::openReadOnly).toList(), rebuildsMissingSlices, target, workers, this::printMessage)),
                                 target,
                                 this::printMessage)
                         .applyToEither(fatalError, Function.identity())
@@ -273,12 +266,18 @@ public final class BackupCommand extends BaseCommand {
             if (possibleLoss != null) {
                 printMessage("ruthven: warning: " + possibleLoss + ", so the backup lacks the later entries");
             }
-            return completeBackup(backup);
+            return completeBackup(backup, workers, SliceBackup::verifyFiles);
         }
     }
 
-    private static BackupManifest completeBackup(Backup backup) {
+    private BackupManifest completeBackup(Backup backup, Executor workers, Consumer<SliceBackup> sliceCheck) {
         backup.deleteUnlistedFiles();
-        return BackupManifest.describeBackup(backup, BackupManifest.FORMAT_VERSION);
+        BackupManifest manifest = BackupManifest.describeBackup(backup, BackupManifest.FORMAT_VERSION);
+        if (manifest.isSharded()) {
+            SliceBackup slices = new SliceBackup(backup.directory(), backup.readRetainedSlices(), workers, this::printMessage);
+            sliceCheck.accept(slices);
+            slices.deleteUnlistedFiles();
+        }
+        return manifest;
     }
 }

@@ -29,13 +29,19 @@ import tools.jackson.databind.json.JsonMapper;
  * The last file of a backup, whose presence shows that the backup is complete and was verified. Every field derives
  * from the other files, so a restore checks them all.
  *
- * @param checksum the SHA-256 of the names, sizes and checksums of the files; format version 1 includes index files
+ * @param checksum the SHA-256 of the names, sizes and checksums of the files; format version 1 includes index files.
+ *     The checkpoint has those of the slice files
  */
 record BackupManifest(int formatVersion, String checksum, BackupSummary summary) {
     static final String FILE_NAME = "backup.json";
     static final int FORMAT_VERSION = 2;
 
     static BackupManifest describeBackup(Backup backup, int formatVersion) {
+        return new BackupManifest(formatVersion, computeChecksum(backup, formatVersion), backup.readSummary());
+    }
+
+    /** Reads only the checkpoint and its file list. */
+    static String computeChecksum(Backup backup, int formatVersion) {
         List<SealedFileInfo> files = new ArrayList<>(backup.listFiles());
         if (formatVersion == 1) {
             files.addAll(
@@ -48,9 +54,9 @@ record BackupManifest(int formatVersion, String checksum, BackupSummary summary)
                             .map(name -> SealedFile.readInfo(backup.directory(), name))
                             .toList());
         }
-        String checksum = Sha256.computeHex(
+        return Sha256.computeHex(
                 new ByteWriter().writeList(files, SealedFileInfo::encode).toByteArray());
-        return new BackupManifest(formatVersion, checksum, backup.readSummary());
+        
     }
 
     static BackupManifest readFrom(Path directory) throws IOException {
@@ -69,7 +75,7 @@ record BackupManifest(int formatVersion, String checksum, BackupSummary summary)
                     json.required("checksum").asString(),
                     new BackupSummary(
                             UUID.fromString(json.required("cluster_id").asString()),
-                            json.required("position").asLong(),
+                            json.required("position").asLong(), json.path("slice_count").asInt(0),
                             json.required("sources")
                                     .valueStream()
                                     .map(BackupManifest::parseLastFill)
@@ -79,12 +85,16 @@ record BackupManifest(int formatVersion, String checksum, BackupSummary summary)
         }
     }
 
-    JsonObject toJson() {
-        return new JsonObject()
-                .put("format_version", formatVersion)
-                .put("cluster_id", summary.clusterId())
-                .put("position", summary.position())
-                .put("checksum", checksum)
+    boolean isSharded() {
+return summary.sliceCount() > 0;
+}
+
+JsonObject toJson() {
+        JsonObject json = new JsonObject().put("format_version", formatVersion).put("cluster_id", summary.clusterId()).put("position", summary.position());
+        if (isSharded()) {
+            json.put("slice_count", summary.sliceCount());
+        }
+        return json.put("checksum", checksum)
                 .put("sources", describeSources());
     }
 

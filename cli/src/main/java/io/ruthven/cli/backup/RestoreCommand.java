@@ -13,21 +13,24 @@ import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.cli.storage.WorkingDirectory;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.protocol.ClusterIds;
-import io.ruthven.server.settings.ReplicaSettings;
+import io.ruthven.protocol.slice.Slices;
+import io.ruthven.protocol.wire.RetainedSlices;
 import io.ruthven.server.store.Backup;
+import io.ruthven.shard.file.SliceBackup;
+import io.ruthven.shard.file.SliceFileName;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.DiskDirectory;
 import io.ruthven.storage.log.LogReader;
+import io.ruthven.storage.sealed.SealedFileNames;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -55,10 +58,13 @@ public final class RestoreCommand extends BaseCommand {
     @Option(names = "--replicas", paramLabel = "N", description = "With --directory: 1, 3 or 5 replicas (default: 3).")
     private int replicaCount = LocalClusterSettings.DEFAULT.replicaCount();
 
+    @Option(names = "--shards", paramLabel = "K", description = "With --directory and a sharded backup: the number of shard servers (default: as in the backup).")
+    private @Nullable Integer shardCount;
+
     @Option(names = "--config", paramLabel = "FILE", description = "The cluster.properties file of the new cluster.")
     private @Nullable Path configFile;
 
-    @Option(names = "--id", paramLabel = "K", description = "The replica to restore.")
+    @Option(names = "--id", paramLabel = "K", description = "The voter or shard server to restore.")
     private @Nullable Integer replicaId;
 
     @Option(names = "--data-directory", paramLabel = "DIR", description = "Its empty data directory.")
@@ -79,12 +85,6 @@ public final class RestoreCommand extends BaseCommand {
     @Mixin
     private S3Options s3Options;
 
-    /** The voters of the new cluster, the data directories of those on this machine, and its archive. */
-    private record Targets(
-            List<Integer> voterIds,
-            Map<Integer, Path> directories,
-            @Nullable DataDirectory archive) {}
-
     @Override
     protected ExitStatus runCommand() throws IOException {
         return WorkingDirectory.runJob(backupLocation, s3Options, timeout, this::printMessage, this::restoreBackup);
@@ -92,32 +92,41 @@ public final class RestoreCommand extends BaseCommand {
 
     private ExitStatus restoreBackup(WorkingDirectory workingDirectory) throws IOException {
         LocalClusterSettings localSettings = LocalClusterSettings.DEFAULT.withReplicaCount(replicaCount);
-        Targets targets = resolveTargets();
+        ClusterConfig config = loadConfig();
         Path root = Objects.requireNonNull(localDirectory != null ? localDirectory : dataDirectory);
         Path marker = root.resolve(MARKER_NAME);
-        if (!Files.exists(marker)
-                || (LocalCluster.existsIn(root)
-                        && !LocalCluster.open(root).getReplicaIds().equals(List.copyOf(targets.directories.keySet())))
-                || targets.directories.values().stream().anyMatch(RestoreCommand::hasLogEntries)) {
+        if (!Files.exists(marker)) {
             requireEmpty(root);
         }
-        workingDirectory.downloadFiles();
         Path backupDirectory = workingDirectory.getPath();
+        workingDirectory.downloadFiles(BackupManifest.FILE_NAME::equals);
         BackupManifest manifest = BackupManifest.readFrom(backupDirectory);
-        UUID clusterId = resolveClusterId(manifest);
-        try (DataDirectory source = DiskDirectory.openReadOnly(backupDirectory)) {
+        UUID clusterId;
+        try (DataDirectory source = DiskDirectory.openReadOnly(backupDirectory);
+                FileWorkers workers = new FileWorkers()) {
             Backup backup = new Backup(source, manifest.summary().position(), this::printMessage);
-            backup.verifyFiles();
-            if (!BackupManifest.describeBackup(backup, manifest.formatVersion()).equals(manifest)) {
-                throw new CommandFailedException("the files in " + backupDirectory
-                        + " do not match the checksum, cluster or sources in " + BackupManifest.FILE_NAME);
+            // The run that prints the cluster ID has verified every file, so the others read only what they copy.
+            boolean isFirst = givenClusterId == null;
+            verifyVoterFiles(workingDirectory, backup, manifest, isFirst || config == null || !config.isShard(Objects.requireNonNull(replicaId)));
+            RetainedSlices retained = manifest.isSharded() ? backup.readRetainedSlices() : null;
+            if (config == null) {
+                localSettings = addShardServers(localSettings, retained);
+            }
+            RestorePlan plan = config == null
+                    ? RestorePlan.forLocalCluster(root, localSettings)
+                    : RestorePlan.forServer(config, Objects.requireNonNull(replicaId), root, manifest.summary().sliceCount());
+            if ((LocalCluster.existsIn(root) && !LocalCluster.open(root).getReplicaIds().equals(List.copyOf(plan.directories().keySet())))
+                    || (LocalCluster.existsIn(root) && !LocalCluster.open(root).getShardIds().equals(List.copyOf(plan.slicesByShardId().keySet())))
+                    || plan.directories().values().stream().anyMatch(RestoreCommand::hasLogEntries)) {
+                requireEmpty(root);
+            }
+            clusterId = resolveClusterId(manifest, plan);
+            SliceBackup slices = retained == null ? null : new SliceBackup(source, retained, workers, this::printMessage);
+            if (slices != null) {
+                verifySlices(workingDirectory, isFirst ? slices : slices.selectSlices(plan.listSlices()));
             }
             DiskDirectory.createDirectories(marker.toAbsolutePath());
-            targets.directories.forEach((id, directory) -> {
-                try (DataDirectory target = DiskDirectory.open(directory)) {
-                    backup.restoreReplica(target, id, targets.voterIds, clusterId, targets.archive);
-                }
-            });
+            writeDirectories(plan, backup, slices, clusterId);
         }
         if (localDirectory != null && !LocalCluster.existsIn(localDirectory)) {
             LocalCluster.create(localDirectory, localSettings);
@@ -135,9 +144,60 @@ public final class RestoreCommand extends BaseCommand {
         return ExitStatus.SUCCESS;
     }
 
-    /** A new ID ends in the start of the backup's checksum, so that two backups cannot be mixed in one cluster. */
-    private UUID resolveClusterId(BackupManifest manifest) {
-        String suffix = String.format(Locale.ROOT, "%.8s", manifest.checksum());
+    /** Unless {@code readsAll}, it checks only the checkpoint, which lists the slice files. */
+    private static void verifyVoterFiles(WorkingDirectory workingDirectory, Backup backup, BackupManifest manifest, boolean readsAll) throws IOException {
+        boolean matchesManifest;
+        if (readsAll) {
+            workingDirectory.downloadFiles(key -> !key.startsWith(SealedFileNames.SLICES + "/"));
+            backup.verifyFiles();
+            matchesManifest = BackupManifest.describeBackup(backup, manifest.formatVersion()).equals(manifest);
+        } else {
+            String checkpointName = SealedFileNames.formatName(SealedFileNames.CHECKPOINTS, backup.position());
+            workingDirectory.downloadFiles(key -> key.equals(checkpointName) || key.startsWith(SealedFileNames.FILE_LIST + "/"));
+            matchesManifest = BackupManifest.computeChecksum(backup, manifest.formatVersion()).equals(manifest.checksum());
+        }
+        if (!matchesManifest) {
+            throw new CommandFailedException("the files in " + workingDirectory.getPath() + " do not match the checksum, cluster or sources in " + BackupManifest.FILE_NAME);
+        }
+    }
+
+    private static void verifySlices(WorkingDirectory workingDirectory, SliceBackup slices) throws IOException {
+        Set<String> names = slices.files().keySet().stream().map(SliceFileName::toString).collect(Collectors.toSet());
+        workingDirectory.downloadFiles(names::contains);
+        slices.verifyFiles();
+    }
+
+    private static void writeDirectories(RestorePlan plan, Backup backup, @Nullable SliceBackup slices, UUID clusterId) {
+        plan.directories().forEach((id, directory) -> {
+            try (DataDirectory target = DiskDirectory.open(directory)) {
+                List<Integer> ownSlices = plan.slicesByShardId().getOrDefault(id, List.of());
+                if (plan.voterIds().contains(id)) {
+                    SliceBackup.clearDirectory(target);
+                    backup.restoreReplica(target, id, plan.voterIds(), clusterId, plan.archive());
+                } else {
+                    Objects.requireNonNull(slices).selectSlices(ownSlices).restoreServer(target, id, clusterId);
+                }
+            }
+        });
+    }
+
+    private LocalClusterSettings addShardServers(LocalClusterSettings settings, @Nullable RetainedSlices retained) {
+        if (retained == null) {
+            if (shardCount != null) {
+                throw new UsageException("--shards needs the backup of a sharded cluster");
+            }
+            return settings;
+        }
+        if (shardCount != null && shardCount < Slices.COPY_COUNT) {
+            throw new UsageException("--shards must be at least " + Slices.COPY_COUNT + " for a sharded backup, not " + shardCount);
+        }
+        int sliceCount = retained.map().getSliceCount();
+        long previousCount = retained.map().shardIdsBySlice().stream().flatMap(List::stream).distinct().count();
+        return settings.withSliceCount(sliceCount).withShardCount(shardCount != null ? shardCount : (int) Math.max(Slices.COPY_COUNT, Math.min(previousCount, Slices.COPY_COUNT * sliceCount)));
+    }
+
+    private UUID resolveClusterId(BackupManifest manifest, RestorePlan plan) {
+        String suffix = plan.computeIdSuffix(manifest);
         if (givenClusterId == null) {
             String random = ClusterIds.inheritLineage(
                             UUID.randomUUID(), manifest.summary().clusterId())
@@ -145,28 +205,27 @@ public final class RestoreCommand extends BaseCommand {
             return UUID.fromString(random.substring(0, random.length() - suffix.length()) + suffix);
         }
         if (!givenClusterId.toString().endsWith(suffix)) {
-            throw new UsageException("--cluster-id " + givenClusterId + " was not printed by a restore of this backup");
+            throw new UsageException("--cluster-id " + givenClusterId + " was not printed by a restore of this backup" + (manifest.isSharded() ? " with these shard servers and failure domains" : ""));
         }
         return givenClusterId;
     }
 
-    private Targets resolveTargets() throws IOException {
+    /** Returns null for a local cluster. */
+    private @Nullable ClusterConfig loadConfig() {
         if (localDirectory == null && configFile != null && replicaId != null && dataDirectory != null) {
+            if (shardCount != null) {
+                throw new UsageException("--shards needs --directory; --config lists the shard servers");
+            }
             ClusterConfig config = ClusterConfig.loadForReplica(configFile, replicaId);
-            return new Targets(
-                    config.getReplicaIds(),
-                    Map.of(ClientOptions.resolveReplicaId("--id", replicaId, config), dataDirectory),
-                    ReplicaSettings.parseArchive(config.getServerSettings()));
+            if (!config.isShard(replicaId)) {
+                replicaId = ClientOptions.resolveReplicaId("--id", replicaId, config);
+            }
+            return config;
         }
         if (localDirectory == null || configFile != null || replicaId != null || dataDirectory != null) {
             throw new UsageException("pass either --directory, or --config, --id and --data-directory");
         }
-
-        Map<Integer, Path> directories = new TreeMap<>();
-        for (int id = 1; id <= replicaCount; id++) {
-            directories.put(id, localDirectory.resolve("replica-" + id));
-        }
-        return new Targets(List.copyOf(directories.keySet()), directories, null);
+        return null;
     }
 
     /** Returns whether a replica has run on the result of an interrupted restore. */

@@ -4,6 +4,7 @@ import io.ruthven.cli.framework.ClientCommand;
 import io.ruthven.cli.framework.CommandFailedException;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
+import io.ruthven.cli.framework.Polling;
 import io.ruthven.client.CutLister;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.command.CommandType;
@@ -11,6 +12,7 @@ import io.ruthven.protocol.command.CutPage;
 import io.ruthven.protocol.command.DeleteHistory;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.wire.SliceStatus;
 import java.time.LocalDate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -73,12 +75,29 @@ public final class HistoryCommand {
                 requireNoIntradayCut(cuts, position);
                 requireCheckInLog(client);
             }
-            Result result =
+            awaitStableSlices(client, position);
+Result result =
                     client.submit(new DeleteHistory(position, releasesCuts)).join();
             if (result.status() == Status.CONFLICT) {
                 throw describeRetainedCut(result.position(), position);
             }
             return printCommandResult(describeHistory(client), result);
+        }
+
+        /** The log deletes the history of a sharded cluster only up to slice files that three copies hold. */
+        private void awaitStableSlices(RuthvenClient client, long position) {
+            if (!client.getSliceMap().join().value().isSharded()) {
+                return;
+            }
+            long retainedPosition = client.getSliceStatus(0, 0).join().checkpoints().stream()
+                    .filter(checkpoint -> checkpoint.retention().canStartHistory() && checkpoint.getPosition() <= position)
+                    .mapToLong(SliceStatus.Checkpoint::getPosition)
+                    .max()
+                    .orElse(0);
+            if (!Polling.waitUntil(getTimeout(), () -> client.getSliceStatus(0, 0).join().stablePosition() >= retainedPosition)) {
+                throw new CommandFailedException("nothing was deleted, because slice checkpoint " + retainedPosition
+                        + " is not stable yet; that needs three running copies of every slice");
+            }
         }
 
         /** A restatement lies after commands that may be unarchived, or belong to later trade dates. */

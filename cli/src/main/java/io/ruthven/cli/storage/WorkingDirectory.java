@@ -10,8 +10,10 @@ import io.ruthven.tables.store.S3Mirror;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The directory of a {@link Location}: that directory itself, or a temporary mirror of an S3 URL. */
@@ -19,6 +21,7 @@ public final class WorkingDirectory {
     private final Location location;
     private final Path path;
     private final @Nullable S3Mirror mirror;
+private final Set<String> downloadedKeys = new HashSet<>();
 
     @FunctionalInterface
     public interface Job<T> {
@@ -75,8 +78,13 @@ public final class WorkingDirectory {
     }
 
     public void downloadFiles() throws IOException {
+        downloadFiles(key -> true);
+    }
+
+    /** Downloads the objects whose keys meet {@code filter}, unless an earlier call has. */
+    public void downloadFiles(Predicate<String> filter) throws IOException {
         if (mirror != null) {
-            mirror.downloadFiles(mirror.listKeys());
+            mirror.downloadFiles(mirror.listKeys().stream().filter(filter).filter(downloadedKeys::add).toList());
         }
     }
 

@@ -53,9 +53,6 @@ class ShardedCommandsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             cut create --cut-format 1 --output OUTPUT | takes cuts only in format 2
-            cut create --at-position 9 --output OUTPUT | unsupported_when_sharded
-            backup --output-directory OUTPUT | does not support backup
-            history delete --through-position 9 | unsupported_when_sharded
             """)
     void refusesACommandThatNeedsRowsOnAVoter(String commandLine, String message, @TempDir Path outputDirectory) {
         Object[] arguments = commandLine

@@ -1,13 +1,20 @@
 package io.ruthven.protocol.command;
 
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.slice.SliceRetention;
 
-/**
- * A checkpoint of the voters at which every copy of every slice also writes a file.
- *
- * @param isRetained whether the files outlive later checkpoints. Nothing makes a checkpoint retained afterwards
- */
-public record CheckpointSlices(boolean isRetained) implements DurabilityCommand {
+/** A checkpoint of the voters at which every copy of every slice also writes a file. */
+public record CheckpointSlices(SliceRetention retention) implements DurabilityCommand {
+    public CheckpointSlices {
+        if (retention == SliceRetention.END_OF_DAY) {
+            throw new InvalidCommandException("retention END_OF_DAY belongs to PinEndOfDay, not to CheckpointSlices");
+        }
+    }
+
+    public CheckpointSlices(boolean isRetained) {
+        this(isRetained ? SliceRetention.HISTORY : SliceRetention.NONE);
+    }
+
     @Override
     public CommandType getType() {
         return CommandType.CHECKPOINT_SLICES;
@@ -15,6 +22,6 @@ public record CheckpointSlices(boolean isRetained) implements DurabilityCommand 
 
     @Override
     public void encodeBody(ByteWriter writer) {
-        writer.writeBoolean(isRetained);
+        retention.encode(writer);
     }
 }

@@ -2,6 +2,7 @@ package io.ruthven.protocol.command;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.slice.SliceRetention;
 import org.jspecify.annotations.Nullable;
 
 /** The type byte of a command. */
@@ -229,7 +230,7 @@ public enum CommandType {
             case ASSIGN_COPY -> AssignCopy.decodeBody(reader);
             case SLICE_REPORT -> SliceReport.decodeBody(reader);
             case HEADER_REPORT -> HeaderReport.decodeBody(reader);
-            case CHECKPOINT_SLICES -> new CheckpointSlices(reader.readBoolean());
+            case CHECKPOINT_SLICES -> new CheckpointSlices(SliceRetention.decode(reader));
             case FILE_REPORT -> FileReport.decodeBody(reader);
             case HELD_REPORT -> HeldReport.decodeBody(reader);
             case REMOVE_COPY ->

@@ -3,13 +3,31 @@ package io.ruthven.protocol.command;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.slice.PieceHash;
+import io.ruthven.protocol.slice.Slices;
+import java.util.Arrays;
+import java.util.List;
 
-/** One voter's pieces of the cut at {@code position} of a sharded cluster. Two equal reports confirm them. */
-public record HeaderReport(long position, int replicaId, PieceHash headerHash, PieceHash referenceHash)
+/**
+ * One voter's pieces of the cut at {@code position} of a sharded cluster. Two equal reports confirm them.
+ *
+ * @param bucketDigests the row digests that the voter has rebuilt for a past cut, which has no marker; otherwise empty
+ */
+public record HeaderReport(long position, int replicaId, PieceHash headerHash, PieceHash referenceHash, List<Long> bucketDigests)
         implements Command {
-
     public HeaderReport {
         Fields.checkId("replica_id", replicaId);
+        if (!bucketDigests.isEmpty()) {
+            Fields.checkRange("digest count", bucketDigests.size(), Slices.BUCKET_COUNT, Slices.BUCKET_COUNT);
+        }
+        bucketDigests = List.copyOf(bucketDigests);
+    }
+
+    public HeaderReport(long position, int replicaId, PieceHash headerHash, PieceHash referenceHash) {
+        this(position, replicaId, headerHash, referenceHash, List.of());
+    }
+
+    public HeaderReport withBucketDigests(long[] digests) {
+        return new HeaderReport(position, replicaId, headerHash, referenceHash, Arrays.stream(digests).boxed().toList());
     }
 
     @Override
@@ -21,6 +39,7 @@ public record HeaderReport(long position, int replicaId, PieceHash headerHash, P
     public void encodeBody(ByteWriter writer) {
         headerHash.encode(writer.writeVarLong(position).writeVarLong(replicaId));
         referenceHash.encode(writer);
+writer.writeList(bucketDigests, (digest, output) -> output.writeLong(digest));
     }
 
     static HeaderReport decodeBody(ByteReader reader) {
@@ -28,6 +47,6 @@ public record HeaderReport(long position, int replicaId, PieceHash headerHash, P
                 reader.readVarLong(),
                 reader.readVarInt(Integer.MAX_VALUE),
                 PieceHash.decode(reader),
-                PieceHash.decode(reader));
+                PieceHash.decode(reader), reader.readList(ByteReader::readLong));
     }
 }

@@ -77,7 +77,7 @@ public enum Reason {
             "the instrument has more than 100,000 rows, and a sharded cluster does not support a corporate action on as many",
             UNSUPPORTED_VERSION),
     UNSUPPORTED_WHEN_SHARDED(
-            "a sharded cluster does not support past cuts, history deletion or checksum reports of cuts",
+            "a sharded cluster has no cut before its slice map, and takes no checksum report of a cut",
             UNSUPPORTED_VERSION),
     CUT_FORMAT_2_REQUIRED("a sharded cluster takes cuts only in format 2", UNSUPPORTED_VERSION),
     NOT_SHARDED("the cluster has no shard servers; only a new cluster can have them", UNSUPPORTED_VERSION),

@@ -2,8 +2,10 @@ package io.ruthven.protocol.feed;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.CheckpointSlices;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandType;
+import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.slice.Slices;
 import java.util.Arrays;
 
@@ -17,7 +19,7 @@ public record FeedEvent(Command command, long[] bucketDigests) {
     /** Returns whether an applied command of this type is an event. */
     public static boolean isEventType(CommandType type) {
         return switch (type) {
-            case MARK_LOOKUP, START_SHARDING, REGISTER_SHARD, ASSIGN_COPY, REMOVE_COPY, RETRACT_HELD, JOIN_COPIES ->
+            case MARK_LOOKUP, START_SHARDING, REGISTER_SHARD, ASSIGN_COPY, REMOVE_COPY, RETRACT_HELD, JOIN_COPIES, DESCRIBE_CUT ->
                 true;
             default -> isMarkerType(type);
         };
@@ -40,6 +42,11 @@ public record FeedEvent(Command command, long[] bucketDigests) {
 
     public boolean isMarker() {
         return bucketDigests.length > 0;
+    }
+
+    /** Returns whether every copy of a sharded cluster writes a file at this event. */
+    public boolean isSliceCheckpoint() {
+        return command instanceof CheckpointSlices || command instanceof PinEndOfDay;
     }
 
     void encode(ByteWriter writer) {

@@ -5,6 +5,8 @@ import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.slice.CopyState;
 import io.ruthven.protocol.slice.SliceFile;
 import io.ruthven.protocol.slice.SliceMap;
+import io.ruthven.protocol.slice.SliceRetention;
+import io.ruthven.protocol.slice.Slices;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +16,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param probedTerm the term at the position that the query named, or 0 if the log is shorter
  * @param incarnation that of the server's registration, or all zeros
- * @param oldestUnconfirmedCut a position, or {@link Long#MAX_VALUE} without such a cut
+ * @param oldestUnconfirmedCut a position, or {@link Long#MAX_VALUE} without such a cut; past cuts do not count
  * @param copies those of the server, in ascending order of slice
  * @param checkpoints in ascending order
+ * @param pastCuts the oldest past cuts that await a report of the server
  */
 public record SliceStatus(
         Watermark watermark,
@@ -28,9 +31,25 @@ public record SliceStatus(
         long oldestUnconfirmedCut,
         List<Integer> drainedIds,
         List<CopyState> copies,
-        List<Checkpoint> checkpoints) {
-    /** {@code files} has the confirmed files of the server's slices. */
-    public record Checkpoint(Watermark watermark, boolean isRetained, List<SliceFile> files) {
+        List<Checkpoint> checkpoints, List<PastCut> pastCuts) {
+    /** {@code slices} are the server's unconfirmed ones. */
+    public record PastCut(long position, List<Integer> slices) {
+        private void encode(ByteWriter writer) {
+            writer.writeVarLong(position).writeList(slices, (slice, output) -> output.writeByte(slice));
+        }
+
+        private static PastCut decode(ByteReader reader) {
+            return new PastCut(reader.readVarLong(), reader.readList(ByteReader::readUnsignedByte));
+        }
+    }
+
+
+    /** {@code files} has the confirmed files of the server's slices, and {@code confirmedCount} counts those of all slices. */
+    public record Checkpoint(Watermark watermark, SliceRetention retention, int confirmedCount, List<SliceFile> files) {
+        public boolean isRetained() {
+            return retention != SliceRetention.NONE;
+        }
+
         public long getPosition() {
             return watermark.position();
         }
@@ -44,11 +63,12 @@ public record SliceStatus(
 
         private void encode(ByteWriter writer) {
             watermark.encode(writer);
-            writer.writeBoolean(isRetained).writeList(files, SliceFile::encode);
+            retention.encode(writer);
+writer.writeVarLong(confirmedCount).writeList(files, SliceFile::encode);
         }
 
         private static Checkpoint decode(ByteReader reader) {
-            return new Checkpoint(Watermark.decode(reader), reader.readBoolean(), reader.readList(SliceFile::decode));
+            return new Checkpoint(Watermark.decode(reader), SliceRetention.decode(reader), reader.readVarInt(Slices.BUCKET_COUNT), reader.readList(SliceFile::decode));
         }
     }
 
@@ -59,6 +79,7 @@ public record SliceStatus(
         writer.writeVarLong(oldestUnconfirmedCut);
         writer.writeList(drainedIds, (shardId, output) -> output.writeByte(shardId));
         writer.writeList(copies, CopyState::encode).writeList(checkpoints, Checkpoint::encode);
+writer.writeList(pastCuts, PastCut::encode);
     }
 
     public static SliceStatus decode(ByteReader reader) {
@@ -72,6 +93,6 @@ public record SliceStatus(
                 reader.readVarLong(),
                 reader.readList(ByteReader::readUnsignedByte),
                 reader.readList(CopyState::decode),
-                reader.readList(Checkpoint::decode));
+                reader.readList(Checkpoint::decode), reader.readList(PastCut::decode));
     }
 }

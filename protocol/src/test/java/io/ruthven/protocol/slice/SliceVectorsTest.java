@@ -88,7 +88,7 @@ class SliceVectorsTest {
                 new SliceReport(9, 4, new UUID(1, 2), List.of(PIECE), 5),
                 "554a0904" + incarnation + "0100" + hash
                         + "0100000000000000020000000000000003000000000000000500000000000000");
-        assertBytes(new HeaderReport(9, 1, EMPTY_HASH, EMPTY_HASH), "434b0901" + hash + hash);
+        assertBytes(new HeaderReport(9, 1, EMPTY_HASH, EMPTY_HASH), "444b0901" + hash + hash + "00");
     }
 
     @Test

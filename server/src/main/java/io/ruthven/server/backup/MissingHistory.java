@@ -4,6 +4,7 @@ import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.catalog.CheckpointCatalog;
+import io.ruthven.state.catalog.ShardCatalog;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.sealed.SealedFileInfo;
 import io.ruthven.storage.sealed.SealedFileNames;
@@ -56,8 +57,10 @@ final class MissingHistory {
                 Stream.concat(listedCheckpoints.stream(), checkpoints.getRecentCheckpoints().stream())
                         .filter(position ->
                                 position >= minOldestPosition && checkpoints.getBaseCheckpoint(position) == position)
+                        .filter(position -> hasStableSlices(state, position))
                         .min(Comparator.naturalOrder())
-                        .orElseThrow(),
+                        .orElseThrow(() -> new RequestFailedException(ErrorCode.FAILED_PRECONDITION,
+                                "cannot omit the history up to position " + minOldestPosition + ": no retained slice checkpoint from there on is stable, so the rows need it")),
                 listCuts(state),
                 missingSegments);
     }
@@ -67,6 +70,11 @@ final class MissingHistory {
         return missingCheckpoints.stream()
                 .filter(position -> state.getCuts().findCut(position) != null)
                 .toList();
+    }
+
+    private static boolean hasStableSlices(StateMachine state, long position) {
+        ShardCatalog shards = state.findShardCatalog();
+        return shards == null || (shards.getDurability().canStartHistory(position) && position <= shards.getDurability().getStablePosition());
     }
 
     private static boolean isCheckpoint(String name) {

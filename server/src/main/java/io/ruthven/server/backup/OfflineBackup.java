@@ -9,6 +9,7 @@ import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.protocol.wire.RetainedSlices;
 import io.ruthven.rows.position.PositionSettings;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
@@ -22,6 +23,8 @@ import io.ruthven.server.store.StoreSettings;
 import io.ruthven.state.StateListener;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.StateSnapshot;
+import io.ruthven.state.catalog.ShardCatalog;
+import io.ruthven.state.catalog.SliceStatuses;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.IoPacer;
@@ -40,6 +43,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +53,24 @@ import org.jspecify.annotations.Nullable;
  * platform of its own, which the caller closes afterwards.
  */
 public final class OfflineBackup {
+    /** Supplies the rows of a sharded cluster, which no voter's disk has. */
+    @FunctionalInterface
+    public interface SliceSource {
+        /** Refuses a sharded cluster that has any slice file. */
+        SliceSource NONE = (retained, onOmitted) -> {
+            if (retained.checkpoints().stream().anyMatch(checkpoint -> !checkpoint.files().isEmpty())) {
+                throw new RequestFailedException(ErrorCode.FAILED_PRECONDITION, "the backup of a sharded cluster also needs its slice files");
+            }
+        };
+
+        /**
+         * Blocks to copy the {@code retained} files into the backup, or throws {@link RequestFailedException}.
+         *
+         * @param onOmitted receives the position and the slice of each file that is left to the restored cluster
+         */
+        void copyFiles(RetainedSlices retained, BiConsumer<Long, Integer> onOmitted);
+    }
+
     /**
      * A stopped replica's disk, the log on that disk, and the archive of its cold files.
      *
@@ -60,7 +82,11 @@ public final class OfflineBackup {
             LogReader log,
             @Nullable Archive archive,
             boolean omitsMissingHistory,
-            Map<Integer, Status> unitChangeResults) {
+            Map<Integer, Status> unitChangeResults, SliceSource slices) {
+        public Source(DataDirectory disk, LogReader log, @Nullable Archive archive, boolean omitsMissingHistory, Map<Integer, Status> unitChangeResults) {
+            this(disk, log, archive, omitsMissingHistory, unitChangeResults, SliceSource.NONE);
+        }
+
         public Source(DataDirectory disk, LogReader log, @Nullable Archive archive) {
             this(disk, log, archive, false, Map.of());
         }
@@ -73,12 +99,16 @@ public final class OfflineBackup {
     private final EventLoop loop;
     private final DataDirectory target;
     private final LogReader log;
-    private final Consumer<StateMachine> deletion;
+    
+/** Runs between the replay and the last checkpoint. */
+private final Consumer<StateMachine> finalStep;
+
+
     private final CompletableFuture<Long> result = new CompletableFuture<>();
 
-    private OfflineBackup(Platform platform, LogReader log, DataDirectory target, Consumer<StateMachine> deletion) {
+    private OfflineBackup(Platform platform, LogReader log, DataDirectory target, Consumer<StateMachine> finalStep) {
         this.platform = platform;
-        this.deletion = deletion;
+        this.finalStep = finalStep;
         this.log = log;
         this.target = target;
         loop = platform.startEventLoop("sequencer", 0);
@@ -104,9 +134,16 @@ public final class OfflineBackup {
             deletion = copyWithoutMissingHistory(source, target, progressListener, failure);
         }
         progressListener.accept("replaying the log up to index " + log.getLastIndex());
-        OfflineBackup backup = new OfflineBackup(platform, log, target, deletion);
+        OfflineBackup backup = new OfflineBackup(platform, log, target, deletion.andThen(state -> copySlices(state, source.slices)));
         backup.loop.execute(() -> backup.loadState(hardState.voterIds().size() == 1 ? 1 : 2, source.unitChangeResults));
         return backup.result;
+    }
+
+    private static void copySlices(StateMachine state, SliceSource slices) {
+        ShardCatalog shards = state.findShardCatalog();
+        if (shards != null) {
+            slices.copyFiles(SliceStatuses.listRetainedSlices(shards, state.getLog()), shards.getDurability()::forgetFile);
+        }
     }
 
     private static void copyNewestCheckpoint(Source source, DataDirectory target, Consumer<String> progressListener) {
@@ -247,8 +284,7 @@ public final class OfflineBackup {
         }
 
         private void applyFinalCommands() {
-            Backup.refuseIfSharded(state.stateMachine().isSharded());
-            deletion.accept(state.stateMachine());
+            finalStep.accept(state.stateMachine());
             finalPosition = state.stateMachine().getPosition() + 1;
             applyEntry(new LogEntry(
                     lastIndex + 1, applied.term(), EntryType.COMMAND, EntryPayload.encodeInternal(new Checkpoint())));

@@ -265,7 +265,7 @@ public final class CutService {
                             ChecksumReport.Subject.CUT, cut.position, replicaId, whole.rowCount(), whole.checksum()),
                     cut.rendered.join().getHeader());
         } else if (cut.localResult instanceof RenderResult.VoterPieces pieces) {
-            host.reportHeader(createHeaderReport(cut.position, pieces));
+            host.reportHeader(createHeaderReport(cut.position, pieces), cut.rendered.join());
         }
     }
 
@@ -293,7 +293,13 @@ public final class CutService {
     public void rebuildUnconfirmedCuts() {
         host.listUnconfirmedCuts().stream()
                 .limit(settings.maxCutsInProgress())
-                .forEach(info -> requestCut(info.position()));
+                .map(info -> requestCut(info.position()))
+                // The release of a sharded cut drops its reports, and a later request may retain it again.
+                .forEach(cut -> {
+                    if (cut.localResult instanceof RenderResult.VoterPieces) {
+                        reportResult(cut);
+                    }
+                });
     }
 
     private void sweepUnconfirmedCuts() {

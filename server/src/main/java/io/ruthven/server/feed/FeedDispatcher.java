@@ -12,7 +12,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,20 +118,34 @@ final class FeedDispatcher {
         if (!subscriber.isPageDue(current, nowNs)) {
             return;
         }
-        if (!isLate(subscriber, current)) {
+        if (!isLate(subscriber, current) && subscriber.getOffset().position() <= subscriber.getLastPosition()) {
             extractTail(subscriber, current);
         }
+        Function<FeedOffset, @Nullable FeedChunk> chunks = selectChunks(subscriber, current);
         if (subscriber.isWritable()) {
-            subscriber.sendPage(
-                    cache,
+            subscriber.sendPage(chunks,
                     limits.getPageBytes(),
                     current,
                     nowNs,
                     () -> thread.execute(() -> resumeSubscriber(subscriber)));
         }
-        if (isLate(subscriber, current)) {
+        if (isLate(subscriber, current) && subscriber.getOffset().position() <= subscriber.getLastPosition()) {
             requestScans(subscriber, current);
         }
+    }
+
+    /** A subscription that ends within the cached chunk at its offset gets a shorter one, which is not shared. */
+    private Function<FeedOffset, @Nullable FeedChunk> selectChunks(Subscriber subscriber, FeedSource current) {
+        FeedOffset offset = subscriber.getOffset();
+        FeedChunk cached = cache.findChunk(offset);
+        if (cached == null || !subscriber.isExceededBy(cached) || offset.position() > subscriber.getLastPosition()) {
+            return cache::findChunk;
+        }
+        Outcome outcome = scans.runScanNow(new Scan(current.history(), offset, subscriber.getLastPosition()));
+        if (outcome.failure() != null) {
+            acceptOutcome(outcome);
+        }
+        return outcome.chunks().stream().collect(Collectors.toMap(FeedChunk::start, chunk -> chunk))::get;
     }
 
     private void extractTail(Subscriber subscriber, FeedSource current) {

@@ -13,6 +13,7 @@ import io.ruthven.server.settings.FeedLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One subscription. It gets a page only after its socket has accepted the previous one, so it holds at most one. */
@@ -26,6 +27,7 @@ final class Subscriber {
     private final boolean isLiveBook;
     private final DensityEstimate density;
     private final int sliceCount;
+private final long lastPosition;
     private final int[] slices;
     private final Executor connectionLoop;
     private final Responder responder;
@@ -48,6 +50,7 @@ final class Subscriber {
         this.connectionLoop = connectionLoop;
         this.responder = responder;
         sliceCount = request.sliceCount();
+lastPosition = request.lastPosition();
         slices = request.slices().stream()
                 .mapToInt(slice -> slice)
                 .sorted()
@@ -61,7 +64,11 @@ final class Subscriber {
         return offset;
     }
 
-    boolean isLiveBook() {
+    long getLastPosition() {
+return lastPosition;
+}
+
+boolean isLiveBook() {
         return isLiveBook;
     }
 
@@ -108,12 +115,17 @@ final class Subscriber {
         connectionLoop.execute(() -> responder.respond(failure));
     }
 
-    /** Sends the cached chunks that continue the offset as one page, or else a heartbeat if one is due. */
-    void sendPage(ChunkCache cache, int maxBytes, FeedSource source, long nowNs, Runnable onWritable) {
+    /** Returns whether {@code chunk} has a change after the last position of this subscription. */
+    boolean isExceededBy(FeedChunk chunk) {
+        return lastPosition < SubscribeToFeed.UNBOUNDED && chunk.end().compareTo(FeedOffset.after(lastPosition)) > 0;
+    }
+
+    /** Sends the chunks that continue the offset as one page, or else a heartbeat if one is due. */
+    void sendPage(Function<FeedOffset, @Nullable FeedChunk> chunksByStart, int maxBytes, FeedSource source, long nowNs, Runnable onWritable) {
         List<FeedChunk> chunks = new ArrayList<>();
         int byteCount = 0;
         FeedEvent event = null;
-        for (FeedChunk chunk = cache.findChunk(offset); chunk != null; chunk = cache.findChunk(offset)) {
+        for (FeedChunk chunk = chunksByStart.apply(offset); chunk != null && !isExceededBy(chunk); chunk = chunksByStart.apply(offset)) {
             chunks.add(chunk);
             offset = chunk.end();
             density.addChunk(chunk);

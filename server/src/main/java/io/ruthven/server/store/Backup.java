@@ -2,11 +2,11 @@ package io.ruthven.server.store;
 
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.HardState;
-import io.ruthven.protocol.wire.ErrorCode;
-import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.protocol.wire.RetainedSlices;
 import io.ruthven.rows.position.PositionSettings;
 import io.ruthven.rows.position.PositionStore;
 import io.ruthven.state.StateMachine;
+import io.ruthven.state.catalog.SliceStatuses;
 import io.ruthven.state.history.InMemoryFillHistory;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.DataDirectory;
@@ -23,6 +23,7 @@ import io.ruthven.storage.sealed.SealedFileReceiver;
 import io.ruthven.storage.sealed.VerifiedDirectory;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Executor;
@@ -77,19 +78,15 @@ public record Backup(DataDirectory directory, long position, Consumer<String> pr
         listFiles().forEach(this::verifyFile);
     }
 
-    /** Loads the checkpoint. Refuses that of a sharded cluster, so no such backup gets a manifest. */
+    /** Loads the checkpoint. */
     public BackupSummary readSummary() {
-        StateMachine state = readState();
-        refuseIfSharded(state.isSharded());
-        return BackupSummary.readSummary(directory, readHeader(), state);
+        return BackupSummary.readSummary(directory, readHeader(), readState());
     }
 
-    /** A backup would lack the slices, and a restore could not assign them to its own shard servers. */
-    public static void refuseIfSharded(boolean isSharded) {
-        if (isSharded) {
-            throw new RequestFailedException(
-                    ErrorCode.FAILED_PRECONDITION, "a sharded cluster does not support backup");
-        }
+    /** Loads the checkpoint, which must be that of a sharded cluster. It reads no history. */
+    public RetainedSlices readRetainedSlices() {
+        StateMachine state = readState();
+        return SliceStatuses.listRetainedSlices(Objects.requireNonNull(state.findShardCatalog()), state.getLog());
     }
 
     private StateMachine readState() {
@@ -114,8 +111,7 @@ public record Backup(DataDirectory directory, long position, Consumer<String> pr
             List<Integer> voterIds,
             UUID clusterId,
             @Nullable DataDirectory archiveDirectory) {
-        target.listFiles("log").forEach(target::deleteFile);
-        deleteFilesExcept(target, Set.of());
+        clearDirectory(target);
         CheckpointMetadata metadata = readMetadata();
         HardState hardState = new HardState(replicaId, voterIds, clusterId, metadata.term(), null, false);
         Archive archive = archiveDirectory == null ? null : new Archive(archiveDirectory, () -> hardState);
@@ -132,6 +128,12 @@ public record Backup(DataDirectory directory, long position, Consumer<String> pr
                 target, LogSettings.DEFAULT, new LogExecutors(inline, inline, inline, inline), IoPacer.UNPACED);
         log.reset(metadata.index(), metadata.term());
         log.saveHardState(hardState);
+    }
+
+    /** Deletes what {@link #restoreReplica} has written. */
+    public static void clearDirectory(DataDirectory target) {
+        target.listFiles("log").forEach(target::deleteFile);
+        deleteFilesExcept(target, Set.of());
     }
 
     /** Stores each file where a running replica keeps it. */

@@ -22,8 +22,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 
-/** What a backup holds, as read from its own checkpoint and history. */
-public record BackupSummary(UUID clusterId, long position, List<LastFill> lastFills) {
+/** What a backup holds, as read from its own checkpoint and history. {@code sliceCount} is 0 without shard servers. */
+public record BackupSummary(UUID clusterId, long position, int sliceCount, List<LastFill> lastFills) {
     /** The last booking of one source on one open trade date. */
     public record LastFill(FillId id, long position, Instant time, long fillCount) {}
 
@@ -53,7 +53,7 @@ public record BackupSummary(UUID clusterId, long position, List<LastFill> lastFi
                             EpochMicros.toInstant(source.lastTimestampMicros()),
                             source.fillCount())));
         }
-        return new BackupSummary(Objects.requireNonNull(state.getClusterId()), header.position(), lastFills);
+        return new BackupSummary(Objects.requireNonNull(state.getClusterId()), header.position(), state.isSharded() ? state.getSliceMap().getSliceCount() : 0, lastFills);
     }
 
     private static void collectId(HistoryRecord record, Map<Long, List<FillId>> idsByPosition) {

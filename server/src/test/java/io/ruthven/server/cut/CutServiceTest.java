@@ -30,6 +30,7 @@ import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.rows.cut.AttributeTables;
 import io.ruthven.rows.cut.CutRenderer;
 import io.ruthven.rows.cut.CutSource;
+import io.ruthven.rows.cut.RenderedCut;
 import io.ruthven.rows.position.PositionSettings;
 import io.ruthven.rows.position.PositionStore;
 import io.ruthven.runtime.Clock;
@@ -502,7 +503,7 @@ class CutServiceTest {
         }
 
         @Override
-        public void reportHeader(HeaderReport report) {
+        public void reportHeader(HeaderReport report, RenderedCut cut) {
             if (reportedPositions.add(report.position())) {
                 headerReports.add(report);
             }

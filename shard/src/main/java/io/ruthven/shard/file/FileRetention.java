@@ -51,7 +51,7 @@ public record FileRetention(SliceStatus status, int slice) {
             if (checkpoint.getPosition() >= endPosition || (!isConfirmed && checkpoint.isRetained())) {
                 break;
             }
-            if (isConfirmed) {
+            if (isConfirmed && checkpoint.getPosition() >= status.historyStart()) {
                 bases.addFirst(checkpoint);
             }
         }

@@ -212,7 +212,16 @@ public final class SimulatedCluster {
 
     /** Returns a request for a cut in the cluster's default format. */
     public CreateCut createCutCommand(String requestId) {
-        return new CreateCut(requestId, "", isSharded() ? CutRoot.FORMAT_VERSION : CreateCut.FORMAT_VERSION);
+        return new CreateCut(requestId, "", getCutFormat());
+    }
+
+    public int getCutFormat() {
+        return isSharded() ? CutRoot.FORMAT_VERSION : CreateCut.FORMAT_VERSION;
+    }
+
+    /** Returns the lowest position that can have a past cut. StartSharding follows the genesis. */
+    public long getFirstCutPosition() {
+        return isSharded() ? 2 : 1;
     }
 
     /** Returns the voters. */

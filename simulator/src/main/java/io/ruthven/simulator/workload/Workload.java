@@ -7,7 +7,6 @@ import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommitDatedMarks;
 import io.ruthven.protocol.command.CommitMarks;
-import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.DeleteHistory;
 import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.Fill;
@@ -281,9 +280,8 @@ public final class Workload {
     }
 
     private void startAdministration(SimulatedClient client) {
-        // A sharded cluster supports neither the deletion of history, nor past cuts, nor end of day.
-        switch (cluster.isSharded() ? scheduler.drawElement(List.of(0, 2, 3, 5, 7)) : random.nextInt(13)) {
-            case 0, 1 -> generator.createMarks().forEach(client::submitCommand);
+        switch (random.nextInt(13)) {
+case 0, 1 -> generator.createMarks().forEach(client::submitCommand);
             case 2 -> client.submitCommand(random.nextInt(5) == 0 ? new SetRetention(1) : new Checkpoint());
             case 3, 4 -> drawCutPosition().ifPresent(position -> client.submitCommand(new ReleaseCut(position)));
             case 5 -> loadDatedMarksAcrossCheckpoint(client);
@@ -292,8 +290,7 @@ public final class Workload {
             case 8, 9 ->
                 client.createCutAt(
                         generator.createName("past"),
-                        random.nextLong(cluster.getModel().getPosition()) + 1,
-                        drawsCutFormats && random.nextBoolean());
+                        Math.max(cluster.getFirstCutPosition(), random.nextLong(cluster.getModel().getPosition()) + 1), cluster.isSharded() || (drawsCutFormats && random.nextBoolean()));
             default -> runEndOfDay(client);
         }
     }
@@ -319,7 +316,7 @@ public final class Workload {
             return;
         }
         Command pin = new PinEndOfDay(
-                tradeDate, generator.createName("eod"), "", CreateCut.FORMAT_VERSION, random.nextBoolean(), true);
+                tradeDate, generator.createName("eod"), "", cluster.getCutFormat(), random.nextBoolean(), true);
         client.submitCommand(pin).thenAccept(result -> {
             if (result.isSuccess()) {
                 client.fetchCut(result.position());

@@ -8,6 +8,7 @@ import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.StartSharding;
 import io.ruthven.protocol.cut.CutRoot;
+import io.ruthven.protocol.slice.SliceRetention;
 import io.ruthven.state.client.ClientCatalog;
 import io.ruthven.state.history.HistorySegment;
 import java.util.ArrayList;
@@ -27,7 +28,7 @@ public final class Catalogs {
 
     private static final int MAX_EVICTION_COUNT = 4096;
 
-    /** Bounds the reports on sharded cuts to about 12 MB. A further cut releases the oldest unconfirmed one. */
+    /** Bounds the reports on sharded cuts to about 12 MB. A further cut releases the oldest unconfirmed intraday one. */
     private static final int MAX_UNCONFIRMED_SHARDED_CUT_COUNT = 256;
 
     private final LogState log;
@@ -106,7 +107,7 @@ public final class Catalogs {
     }
 
     public void startSharding(StartSharding start) {
-        shards = new ShardCatalog(start);
+        shards = new ShardCatalog(start, log.getPosition());
         reference.discardAccounts();
     }
 
@@ -115,21 +116,46 @@ public final class Catalogs {
         return SliceDigests.capture(digests, Objects.requireNonNull(shards));
     }
 
-    /** Adds a cut at the current position. */
+    /** Adds a cut at the current position. On a sharded cluster, an end-of-day cut is a slice checkpoint too. */
     public void addCut(CutInfo cut) {
         cuts.putCut(cut);
         if (shards != null) {
-            shards.putReports(CutReports.createEmpty(cut.position(), captureSliceDigests()));
-            if (cuts.getUnconfirmedCuts().size() > MAX_UNCONFIRMED_SHARDED_CUT_COUNT) {
-                releaseCut(cuts.getUnconfirmedCuts().iterator().next().position());
+            awaitReports(shards, cut.position(), captureSliceDigests());
+            if (cut.endOfDay() != null) {
+                addSliceCheckpoint(SliceRetention.END_OF_DAY);
             }
-            removeObsoleteReports();
         }
+    }
+
+    /** Does {@link CutCatalog#addPastCut}. */
+    public boolean addPastCut(CutInfo cut) {
+        boolean isRetained = cuts.addPastCut(cut, log.getVersion());
+        if (shards != null && cuts.isUnconfirmed(cut.position()) && shards.findReports(cut.position()) == null) {
+            awaitReports(shards, cut.position(), null);
+        }
+        return isRetained;
+    }
+
+    /** Requires a sharded cluster. A checkpoint of the voters must follow at the same position. */
+    public void addSliceCheckpoint(SliceRetention retention) {
+        Objects.requireNonNull(shards).getDurability().addCheckpoint(SliceCheckpoint.createEmpty(log, retention, captureSliceDigests()));
+    }
+
+    private void awaitReports(ShardCatalog sharded, long position, @Nullable SliceDigests expected) {
+        sharded.putReports(CutReports.createEmpty(position, sharded.getMap().getSliceCount(), expected));
+        if (cuts.getUnconfirmedCuts().size() > MAX_UNCONFIRMED_SHARDED_CUT_COUNT) {
+            cuts.getUnconfirmedCuts().stream()
+                    .filter(cut -> cut.endOfDay() == null && cut.position() != position)
+                    .findFirst()
+                    .ifPresent(cut -> releaseCut(cut.position()));
+        }
+        removeObsoleteReports();
     }
 
     /** Confirms a sharded cut, whose root the history gets at the current position. */
     public void confirmCut(CutRoot root) {
         cuts.confirmRoot(root, log.getPosition());
+Objects.requireNonNull(shards).getDurability().keepRoot(root);
         removeObsoleteReports();
     }
 
@@ -178,6 +204,9 @@ public final class Catalogs {
         CutInfo cut = cuts.findCut(position);
         if (cut != null && cut.endOfDay() != null) {
             hasReleasedFile |= checkpoints.unpinCheckpoint(position);
+if (shards != null) {
+shards.getDurability().unpinCheckpoint(position);
+}
         }
         return cuts.releaseCut(position);
     }
@@ -186,6 +215,9 @@ public final class Catalogs {
     public void limitTimestamps() {
         marks.limitTimestamps();
         checkpoints.limitTimestamps(log.getTimestampMicros());
+if (shards != null) {
+shards.getDurability().limitTimestamps(log.getTimestampMicros());
+}
     }
 
     public void releaseExpiredCuts() {
@@ -209,7 +241,7 @@ public final class Catalogs {
         }
         deleteHistory(findExpiredPosition());
         removeObsoleteReports();
-        checkpoints.addCheckpoint(log, maxEpochDay, cuts, closedDates);
+        checkpoints.addCheckpoint(log, maxEpochDay, cuts, closedDates, position -> shards != null && shards.getDurability().canStartHistory(position));
         int evictableCount = cuts.estimateEvictableCount() + marks.getRecentCount();
         if (evictableCount >= Math.min(MAX_EVICTION_COUNT, MIN_EVICTION_COUNT + stored.getRecordCount() / 4)
                 || cuts.hasManyClosedDates(closedDates)) {
@@ -226,9 +258,7 @@ public final class Catalogs {
     public boolean isCheckpointDue() {
         return log.getVersion() > 1
                 && (hasReleasedFile
-                        || (cuts.getRetentionSeconds() > 0
-                                && shards == null
-                                && checkpoints.hasExpiredCheckpoint(closedDates.archivedPosition(), this::isExpired))
+                        || (cuts.getRetentionSeconds() > 0 && hasExpiredHistory())
                         || getRecentCount() - recentCountAtCheckpoint >= 2 * MAX_EVICTION_COUNT);
     }
 
@@ -358,10 +388,20 @@ public final class Catalogs {
         }
     }
 
+    /** Does no I/O. */
+    private boolean hasExpiredHistory() {
+        return shards == null
+                ? checkpoints.hasExpiredCheckpoint(closedDates.archivedPosition(), this::isExpired)
+                : findExpiredPosition() > 0;
+    }
+
     private long findExpiredPosition() {
-        return cuts.getRetentionSeconds() == 0
-                ? 0
-                : checkpoints.findExpiredPosition(closedDates.archivedPosition(), this::isExpired);
+        if (cuts.getRetentionSeconds() == 0) {
+            return 0;
+        }
+        return shards == null
+                ? checkpoints.findExpiredPosition(closedDates.archivedPosition(), this::isExpired)
+                : shards.getDurability().findExpiredPosition(closedDates.archivedPosition(), this::isExpired);
     }
 
     private boolean isExpired(long timeMicros) {

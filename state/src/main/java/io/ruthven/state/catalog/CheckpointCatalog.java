@@ -136,12 +136,13 @@ public final class CheckpointCatalog {
         putEntry(new Entry(entry.startPosition(), position, entry.maxEpochDay(), checksum));
     }
 
-    void addCheckpoint(LogState log, int maxEpochDay, CutCatalog cuts, ClosedDates closedDates) {
+    /** {@code hasSliceFiles} selects the checkpoints at which the history of a sharded cluster can start. */
+    void addCheckpoint(LogState log, int maxEpochDay, CutCatalog cuts, ClosedDates closedDates, LongPredicate hasSliceFiles) {
         long previousPosition = getBaseCheckpoint(log.getPosition());
         // A replay cannot repeat the upgrade to version 3 either.
         boolean followsUpgrade = log.getVersion3Position() > log.getActivationPosition()
                 && previousPosition == log.getVersion3Position() + 1;
-        if (!followsUpgrade && isRedundant(previousPosition)) {
+        if (!followsUpgrade && !hasSliceFiles.test(previousPosition) && isRedundant(previousPosition)) {
             checkpoints = checkpoints.remove(previousPosition);
         }
         for (Entry entry : entries.values()) {

@@ -112,6 +112,11 @@ public final class CutCatalog {
         return unconfirmedCuts.values();
     }
 
+    /** Returns {@link #getUnconfirmedCuts} without the past cuts, which are rebuilt apart from the live rows. */
+    public List<CutInfo> listUnconfirmedNewCuts() {
+        return unconfirmedCuts.values().stream().filter(cut -> !isRecentPastCut(cut.position())).toList();
+    }
+
     /** Returns whether {@link #getUnconfirmedCuts} has the cut at {@code position}. */
     public boolean isUnconfirmed(long position) {
         return unconfirmedCuts.get(position) != null;

@@ -18,13 +18,16 @@ public final class CutReports {
     private static final int REQUIRED_COPY_COUNT = 2;
 
     private final long position;
-    private final SliceDigests sliceDigests;
+    
+    /** Confirmed from the start at a marker, and otherwise by the voters' reports. */
+    private final PieceReports<SliceDigests> sliceDigests;
+
+
     private final PieceReports<HeaderHashes> header;
     private final List<PieceReports<SlicePiece>> slices;
 
     private CutReports(
-            long position,
-            SliceDigests sliceDigests,
+            long position, PieceReports<SliceDigests> sliceDigests,
             PieceReports<HeaderHashes> header,
             List<PieceReports<SlicePiece>> slices) {
         this.position = position;
@@ -33,24 +36,28 @@ public final class CutReports {
         this.slices = slices;
     }
 
-    static CutReports createEmpty(long position, SliceDigests digests) {
-        return new CutReports(
-                position,
-                digests,
-                PieceReports.createEmpty(),
-                Collections.nCopies(digests.rowDigests().size(), PieceReports.createEmpty()));
+    /** {@code digests} is null for a past cut. */
+    static CutReports createEmpty(long position, int sliceCount, @Nullable SliceDigests digests) {
+        return new CutReports(position, new PieceReports<>(List.of(), digests), PieceReports.createEmpty(),
+                Collections.nCopies(sliceCount, PieceReports.createEmpty()));
     }
 
     public long getPosition() {
         return position;
     }
 
+    /** Returns null while the cut needs a further report of a voter. */
     public @Nullable HeaderHashes findConfirmedHeader() {
-        return header.confirmed();
+        return sliceDigests.confirmed() == null ? null : header.confirmed();
+    }
+
+    boolean isSliceConfirmed(int slice) {
+        return slices.get(slice).confirmed() != null;
     }
 
     public boolean hasExpectedDigests(SliceReport report) {
-        return sliceDigests.matchesReport(
+        SliceDigests expected = sliceDigests.confirmed();
+return expected != null && expected.matchesReport(
                 report.pieces(), SlicePiece::slice, SlicePiece::summary, report.changeDigest());
     }
 
@@ -66,7 +73,10 @@ public final class CutReports {
     public @Nullable CutReports withHeaderReport(HeaderReport report, int requiredReportCount) {
         PieceReports<HeaderHashes> next =
                 header.withReport(report.replicaId(), HeaderHashes.of(report), requiredReportCount);
-        return next.equals(header) ? null : new CutReports(position, sliceDigests, next, slices);
+        PieceReports<SliceDigests> nextDigests = report.bucketDigests().isEmpty()
+                ? sliceDigests
+                : sliceDigests.withReport(report.replicaId(), SliceDigests.fromBuckets(report.bucketDigests(), slices.size()), requiredReportCount);
+        return next.equals(header) && nextDigests.equals(sliceDigests) ? null : new CutReports(position, nextDigests, next, slices);
     }
 
     /** Returns null if {@code report} adds nothing. */
@@ -100,7 +110,7 @@ public final class CutReports {
     }
 
     void encode(ByteWriter writer) {
-        sliceDigests.encode(writer.writeVarLong(position));
+        sliceDigests.encode(writer.writeVarLong(position), SliceDigests::encode);
         header.encode(writer, HeaderHashes::encode);
         writer.writeList(slices, (slice, output) -> slice.encode(output, SlicePiece::encode));
     }
@@ -108,7 +118,7 @@ public final class CutReports {
     static CutReports decode(ByteReader reader) {
         return new CutReports(
                 reader.readVarLong(),
-                SliceDigests.decode(reader),
+                PieceReports.decode(reader, SliceDigests::decode),
                 PieceReports.decode(reader, HeaderHashes::decode),
                 reader.readList(input -> PieceReports.decode(input, SlicePiece::decode)));
     }

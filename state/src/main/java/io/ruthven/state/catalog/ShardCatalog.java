@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The shard servers, their copies and their reports, and what the voters of a sharded cluster know of the rows. */
 public final class ShardCatalog {
-    private SliceMap map;
+    private final long startPosition;
+private SliceMap map;
     private SliceDurability durability;
     private final RowCatalog rows;
     private final HighestKeys highestKeys = new HighestKeys();
@@ -30,14 +31,27 @@ public final class ShardCatalog {
     private PersistentMap<Long, CutReports> unconfirmedCuts = new PersistentMap<>();
     private IdBitmap instrumentsWithRows = new IdBitmap();
 
-    ShardCatalog(StartSharding start) {
-        this(new SliceMap(Collections.nCopies(start.sliceCount(), List.of())), new RowCatalog(start));
+    ShardCatalog(StartSharding start, long startPosition) {
+this(startPosition, new SliceMap(Collections.nCopies(start.sliceCount(), List.of())), new RowCatalog(start));
     }
 
-    private ShardCatalog(SliceMap map, RowCatalog rows) {
+    private ShardCatalog(long startPosition, SliceMap map, RowCatalog rows) {
+this.startPosition = startPosition;
         this.map = map;
         durability = new SliceDurability(map.getSliceCount());
         this.rows = rows;
+    }
+
+    /** Returns the position of StartSharding. */
+    public long getStartPosition() {
+        return startPosition;
+    }
+
+    /** Forgets the servers of the cluster from whose backup this state was restored. */
+    public void clearServers() {
+        map = new SliceMap(Collections.nCopies(map.getSliceCount(), List.of()));
+        registrations = new PersistentMap<>();
+        durability.clearServers();
     }
 
     public SliceMap getMap() {
@@ -131,7 +145,7 @@ public final class ShardCatalog {
     }
 
     ShardCatalog copy() {
-        ShardCatalog copy = new ShardCatalog(map, rows.copy());
+        ShardCatalog copy = new ShardCatalog(startPosition, map, rows.copy());
         copy.changeDigests.copyFrom(changeDigests);
         copy.highestKeys.copyFrom(highestKeys);
         copy.durability = durability.copy();
@@ -142,7 +156,7 @@ public final class ShardCatalog {
     }
 
     void encode(ByteWriter writer) {
-        map.encode(writer);
+        map.encode(writer.writeVarLong(startPosition));
         rows.encode(writer);
         durability.encode(writer);
         highestKeys.encode(writer);
@@ -153,8 +167,9 @@ public final class ShardCatalog {
     }
 
     static ShardCatalog decode(ByteReader reader) {
-        SliceMap map = SliceMap.decode(reader);
-        ShardCatalog catalog = new ShardCatalog(map, RowCatalog.decode(reader, map.getSliceCount()));
+        long startPosition = reader.readVarLong();
+SliceMap map = SliceMap.decode(reader);
+        ShardCatalog catalog = new ShardCatalog(startPosition, map, RowCatalog.decode(reader, map.getSliceCount()));
         catalog.durability = SliceDurability.decode(reader, map.getSliceCount());
         catalog.highestKeys.decode(reader);
         catalog.changeDigests.copyFrom(ChangeDigests.decode(reader));

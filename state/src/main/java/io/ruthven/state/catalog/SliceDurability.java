@@ -5,7 +5,9 @@ import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.PressureReport;
 import io.ruthven.protocol.command.RegisterShard;
+import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.slice.CopyState;
+import io.ruthven.protocol.slice.SliceRetention;
 import io.ruthven.protocol.slice.Slices;
 import io.ruthven.rows.collection.PersistentMap;
 import java.util.Arrays;
@@ -13,6 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -64,16 +67,40 @@ public final class SliceDurability {
         return checkpoints.getFloor(Long.MAX_VALUE);
     }
 
-    /** Returns the position of the newest retained checkpoint up to {@code maxPosition}, or 0. */
+    /** Returns the position of the newest checkpoint up to {@code maxPosition} at which the history can start, or 0. */
     public long findRetainedPosition(long maxPosition) {
+        return findRetainedPosition(maxPosition, timeMicros -> true);
+    }
+
+    /** Returns the position up to which the retention period deletes the history, or 0 if that is deleted already. */
+    long findExpiredPosition(long maxPosition, LongPredicate isExpired) {
+        long position = findRetainedPosition(Math.min(maxPosition, stablePosition), isExpired);
+        return position > historyStart ? position : 0;
+    }
+
+    /** Returns whether the history can start at {@code position}, once that is stable. */
+    public boolean canStartHistory(long position) {
+        SliceCheckpoint checkpoint = checkpoints.get(position);
+        return checkpoint != null && checkpoint.getRetention().canStartHistory();
+    }
+
+    private long findRetainedPosition(long maxPosition, LongPredicate timeFilter) {
         return checkpoints.values().stream()
-                .filter(checkpoint -> checkpoint.isRetained() && checkpoint.getPosition() <= maxPosition)
+                .filter(checkpoint -> checkpoint.getRetention().canStartHistory()
+                        && checkpoint.getPosition() <= maxPosition
+                        && timeFilter.test(checkpoint.getTimestampMicros()))
                 .mapToLong(SliceCheckpoint::getPosition)
                 .max()
                 .orElse(0);
     }
 
-    public void addCheckpoint(SliceCheckpoint checkpoint) {
+    /** The checkpoint of a backup releases that of the previous backup. */
+    void addCheckpoint(SliceCheckpoint checkpoint) {
+        if (checkpoint.getRetention() == SliceRetention.BACKUP) {
+            checkpoints.values().stream()
+                    .filter(earlier -> earlier.getRetention() == SliceRetention.BACKUP)
+                    .forEach(earlier -> putCheckpoint(earlier.withRetention(SliceRetention.NONE)));
+        }
         putCheckpoint(checkpoint);
         bulkChangeCount = 0;
         reportCount = 0;
@@ -81,6 +108,42 @@ public final class SliceDurability {
 
     public void putCheckpoint(SliceCheckpoint checkpoint) {
         checkpoints = checkpoints.put(checkpoint.getPosition(), checkpoint);
+    }
+
+    /** Keeps the root of an end-of-day cut with its checkpoint, and ignores any other. */
+    void keepRoot(CutRoot root) {
+        SliceCheckpoint checkpoint = checkpoints.get(root.position());
+        if (checkpoint != null && checkpoint.getRetention() == SliceRetention.END_OF_DAY) {
+            putCheckpoint(checkpoint.withRoot(root));
+        }
+    }
+
+    /** Records the release of the end-of-day cut at {@code position}. */
+    void unpinCheckpoint(long position) {
+        SliceCheckpoint checkpoint = checkpoints.get(position);
+        if (checkpoint != null) {
+            putCheckpoint(checkpoint.withRetention(SliceRetention.HISTORY));
+            removeDeletedCheckpoints();
+        }
+    }
+
+    void limitTimestamps(long nowMicros) {
+        checkpoints.values().forEach(checkpoint -> putCheckpoint(checkpoint.withMaxTimestamp(nowMicros)));
+    }
+
+    /** Makes the copies compute a lost file above the start of the history again. Only for a state that starts a new cluster. */
+    public void forgetFile(long position, int slice) {
+        putCheckpoint(Objects.requireNonNull(checkpoints.get(position)).withoutFile(slice));
+        stablePosition = historyStart;
+    }
+
+    /** Keeps only what holds for a cluster that is restored from the retained files. */
+    void clearServers() {
+        removeCheckpoints(checkpoint -> !checkpoint.isRetained());
+        heldCopies = new PersistentMap<>();
+        pressures = new PersistentMap<>();
+        drainedIds = new PersistentMap<>();
+        stablePosition = historyStart;
     }
 
     /** Counts the rows or accounts of a command that changes many, so that the schedule of checkpoints sees them. */
@@ -177,11 +240,11 @@ public final class SliceDurability {
 
     /**
      * Moves the start of the history to the newest retained checkpoint that is stable and at most {@code maxPosition},
-     * and releases the earlier ones. Returns that start.
+     * and releases the earlier ones, except those of end-of-day cuts. Returns that start.
      */
     long advanceHistoryStart(long maxPosition) {
         historyStart = Math.max(historyStart, findRetainedPosition(Math.min(maxPosition, stablePosition)));
-        removeCheckpoints(checkpoint -> checkpoint.getPosition() < historyStart);
+        removeDeletedCheckpoints();
         return historyStart;
     }
 
@@ -247,6 +310,10 @@ public final class SliceDurability {
 
     private void removeHeldCopies(Predicate<HeldCopy> filter) {
         heldCopies.values().stream().filter(filter).forEach(held -> heldCopies = heldCopies.remove(held.getKey()));
+    }
+
+    private void removeDeletedCheckpoints() {
+        removeCheckpoints(checkpoint -> checkpoint.getPosition() < historyStart && checkpoint.getRetention() != SliceRetention.END_OF_DAY);
     }
 
     private void removeCheckpoints(Predicate<SliceCheckpoint> filter) {

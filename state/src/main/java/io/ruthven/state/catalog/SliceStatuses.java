@@ -2,16 +2,20 @@ package io.ruthven.state.catalog;
 
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.RegisterShard;
+import io.ruthven.protocol.wire.RetainedSlices;
 import io.ruthven.protocol.wire.SliceStatus;
 import io.ruthven.protocol.wire.Watermark;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.IntStream;
 
 /** Answers the query for a {@link SliceStatus}. */
 public final class SliceStatuses {
 
-    private SliceStatuses() {}
+    private static final int MAX_PAST_CUT_COUNT = 8;
+
+private SliceStatuses() {}
 
     /** Does no I/O. {@code shardId} may be 0, which has no copies. */
     public static SliceStatus createStatus(
@@ -26,7 +30,7 @@ public final class SliceStatuses {
                 shards.getMap(),
                 durability.getStablePosition(),
                 durability.getHistoryStart(),
-                cuts.getUnconfirmedCuts().stream()
+                cuts.listUnconfirmedNewCuts().stream()
                         .mapToLong(CutInfo::position)
                         .min()
                         .orElse(Long.MAX_VALUE),
@@ -35,14 +39,29 @@ public final class SliceStatuses {
                         .map(slice -> durability.getCopyState(slice, shardId))
                         .toList(),
                 durability.getCheckpoints().stream()
-                        .map(checkpoint -> new SliceStatus.Checkpoint(
-                                getWatermark(log, checkpoint.getPosition()),
-                                checkpoint.isRetained(),
-                                slices.stream()
-                                        .map(checkpoint::findConfirmedFile)
-                                        .filter(Objects::nonNull)
-                                        .toList()))
+                        .map(checkpoint -> describeCheckpoint(log, checkpoint, slices)).toList(),
+                cuts.getUnconfirmedCuts().stream()
+                        .filter(cut -> cuts.isRecentPastCut(cut.position()))
+                        .map(cut -> shards.findReports(cut.position()))
+                        .filter(reports -> reports != null && reports.findConfirmedHeader() != null)
+                        .map(reports -> new SliceStatus.PastCut(reports.getPosition(), slices.stream().filter(slice -> !reports.isSliceConfirmed(slice)).toList()))
+                        .filter(cut -> !cut.slices().isEmpty())
+                        .limit(MAX_PAST_CUT_COUNT)
                         .toList());
+    }
+
+    public static RetainedSlices listRetainedSlices(ShardCatalog shards, LogState log) {
+        List<Integer> slices = IntStream.range(0, shards.getMap().getSliceCount()).boxed().toList();
+        return new RetainedSlices(shards.getMap(), shards.getDurability().getHistoryStart(),
+                shards.getDurability().getCheckpoints().stream()
+                        .filter(SliceCheckpoint::isRetained)
+                        .map(checkpoint -> describeCheckpoint(log, checkpoint, slices))
+                        .toList());
+    }
+
+    private static SliceStatus.Checkpoint describeCheckpoint(LogState log, SliceCheckpoint checkpoint, List<Integer> slices) {
+        return new SliceStatus.Checkpoint(getWatermark(log, checkpoint.getPosition()), checkpoint.getRetention(), checkpoint.countConfirmedFiles(),
+                slices.stream().map(checkpoint::findConfirmedFile).filter(Objects::nonNull).toList());
     }
 
     private static Watermark getWatermark(LogState log, long position) {

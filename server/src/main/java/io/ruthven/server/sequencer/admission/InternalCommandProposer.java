@@ -18,6 +18,7 @@ import io.ruthven.server.settings.SequencerSettings;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.catalog.ShardCatalog;
 import io.ruthven.storage.log.SegmentedLog;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
@@ -135,11 +136,17 @@ public final class InternalCommandProposer {
         int version = Math.max(commonVersion, state.getVersion());
         Genesis genesis = new Genesis(Objects.requireNonNull(raft.getClusterId()), random.nextLong(), version)
                 .withVoterCount(raft.getMembership().voterIds().size());
+        List<Command> commands = new ArrayList<>(List.of(genesis));
+        if (state.isSharded() && !genesis.clusterId().equals(state.getClusterId())) {
+            // The genesis of a restored cluster empties the map. The restore has placed the files by the same function.
+            commands.addAll(RestoredPlacement.createCommands(topology.shards(), state.getSliceMap().getSliceCount()));
+        }
         if (state.getClusterId() != null && version > state.getVersion()) {
+            commands.add(new Checkpoint());
             proposedTerm = raft.getTerm();
-            proposedIndex = proposals.proposeUpgrade(EntryPayload.encodeInternal(genesis, new Checkpoint()));
+            proposedIndex = proposals.proposeUpgrade(EntryPayload.encodeInternal(commands.toArray(Command[]::new)));
         } else if (state.getClusterId() != null || topology.shards().isEmpty()) {
-            proposeCommands(genesis);
+            proposeCommands(commands.toArray(Command[]::new));
         } else if (Feature.SHARD_SERVERS.isActiveIn(version)) {
             proposeCommands(Stream.concat(
                             Stream.of(genesis), InitialPlacement.createCommands(topology, overflowAllowance).stream())

@@ -12,6 +12,7 @@ import io.ruthven.protocol.wire.ReadBarrier;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.rows.cut.CutSource;
+import io.ruthven.rows.cut.RenderedCut;
 import io.ruthven.server.cut.CutHost;
 import io.ruthven.server.sequencer.apply.Applier;
 import io.ruthven.server.sequencer.apply.ChecksumAudit;
@@ -142,8 +143,8 @@ public record CutLookup(
     }
 
     @Override
-    public void reportHeader(HeaderReport report) {
-        audit.reportHeader(report);
+    public void reportHeader(HeaderReport report, RenderedCut cut) {
+audit.reportHeader(report, describeCut(cut.getHeader()), cut.getBucketDigests());
     }
 
     @Override
@@ -153,10 +154,11 @@ public record CutLookup(
 
     @Override
     public void reportChecksum(ChecksumReport report, CutHeader header) {
-        audit.reportChecksum(
-                report,
-                new DescribeCut(
-                        header.position(), header.clusterId(), header.timestampMicros(), header.marksVersion()));
+        audit.reportChecksum(report, describeCut(header));
+    }
+
+    private static DescribeCut describeCut(CutHeader header) {
+        return new DescribeCut(header.position(), header.clusterId(), header.timestampMicros(), header.marksVersion());
     }
 
     private void completeFromCatalog(long position, CompletableFuture<CutInfo> result) {

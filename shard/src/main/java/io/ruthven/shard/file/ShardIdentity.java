@@ -1,4 +1,4 @@
-package io.ruthven.shard;
+package io.ruthven.shard.file;
 
 import io.ruthven.client.config.ConfigException;
 import io.ruthven.protocol.ByteReader;
@@ -15,11 +15,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster and the shard server that own a data directory. Its methods block for file I/O. */
-record ShardIdentity(UUID clusterId, int shardId) {
+public record ShardIdentity(UUID clusterId, int shardId) {
     private static final String FILE_NAME = SealedFileNames.SHARD_IDENTITY;
 
     /** Returns null for a new directory. Throws {@link ConfigException} if it belongs to a server other than {@code shardId}. */
-    static @Nullable ShardIdentity readFile(DataDirectory directory, int shardId) {
+    public static @Nullable ShardIdentity readFile(DataDirectory directory, int shardId) {
         if (Stream.concat(Stream.of("log"), SealedFileNames.SUBDIRECTORIES.stream())
                 .anyMatch(subdirectory -> !directory.listFiles(subdirectory).isEmpty())) {
             throw new ConfigException("the data directory belongs to a replica, not to shard server " + shardId);
@@ -40,7 +40,7 @@ record ShardIdentity(UUID clusterId, int shardId) {
         }
     }
 
-    void writeFile(DataDirectory directory) {
+    public void writeFile(DataDirectory directory) {
         ByteWriter contents = new ByteWriter().writeUuid(clusterId).writeByte(shardId);
         try (SealedFileWriter writer =
                 new SealedFileWriter(directory, DataDirectory.SCRATCH + "/identity", IoPacer.UNPACED)) {
