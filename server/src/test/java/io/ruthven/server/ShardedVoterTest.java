@@ -5,7 +5,6 @@ import static io.ruthven.server.InProcessCluster.GATEWAY_SOURCE;
 import static io.ruthven.server.InProcessCluster.READER;
 import static io.ruthven.server.InProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ReplicaAddress;
@@ -33,15 +32,10 @@ import io.ruthven.protocol.wire.ReadBarrier;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Watermark;
-import io.ruthven.runtime.Platform;
-import io.ruthven.runtime.nio.NioPlatform;
 import io.ruthven.runtime.nio.PortReservation;
-import io.ruthven.server.backup.OfflineBackup;
 import io.ruthven.server.security.Principal;
 import io.ruthven.server.sequencer.context.ReplicaListener;
 import io.ruthven.server.settings.ReplicaSettings;
-import io.ruthven.storage.file.MemoryDirectory;
-import io.ruthven.storage.log.LogReader;
 import io.ruthven.storage.sealed.SealedFileNames;
 import java.util.List;
 import java.util.UUID;
@@ -147,22 +141,6 @@ class ShardedVoterTest {
         for (int voterId : VOTER_IDS) {
             assertThat(requestRoot(voterId, confirmedPosition)).isEqualTo(root);
             assertThat(requestRoot(voterId, unconfirmedPosition).position()).isEqualTo(unconfirmedPosition);
-        }
-    }
-
-    @Test
-    void offlineBackupIsRefused() {
-        int leaderId = cluster.getLeaderId();
-        cluster.stopReplica(leaderId);
-        MemoryDirectory disk = cluster.getDisk(leaderId);
-
-        try (Platform platform = new NioPlatform()) {
-            CompletableFuture<Long> backup = OfflineBackup.startBackup(
-                    platform,
-                    new OfflineBackup.Source(disk, new LogReader(disk), null),
-                    new MemoryDirectory(0),
-                    step -> {});
-            assertThatThrownBy(backup::join).hasMessageContaining("a sharded cluster does not support backup");
         }
     }
 

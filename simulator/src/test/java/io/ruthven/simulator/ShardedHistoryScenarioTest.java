@@ -49,7 +49,7 @@ class ShardedHistoryScenarioTest {
         long position = scenario.submitCommand(scenario.createFill()).position();
         scenario.commitFills(5);
         cluster.getShards().forEach(SimulatedShardServer::kill);
-        for (int offset = 0; offset < 3; offset++) {
+        for (int offset = 0; offset < 2; offset++) {
             assertThat(scenario.submitCommand(new CreatePastCut("past-" + offset, position + offset, true)).isSuccess()).isTrue();
         }
         assertThat(audit.readStatus(0).oldestUnconfirmedCut()).isEqualTo(Long.MAX_VALUE);

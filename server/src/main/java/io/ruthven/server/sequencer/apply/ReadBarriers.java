@@ -10,6 +10,7 @@ import io.ruthven.runtime.Clock;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
 
@@ -37,6 +38,11 @@ public final class ReadBarriers {
         this.raft = raft;
         this.applier = applier;
         this.clock = clock;
+    }
+
+    /** Returns false until a new or restored cluster has applied its first genesis. */
+    public boolean hasOwnGenesis() {
+        return Objects.equals(applier.getState().getClusterId(), raft.getClusterId());
     }
 
     /** Requires {@link ReplicatedLog#isServing}. */

@@ -134,8 +134,8 @@ public final class QueryService {
                     ErrorCode.FAILED_PRECONDITION,
                     "the rows are on shard servers; reading them needs a client of release 0.4.0 or later, with the "
                             + "shard.K.address entries in its configuration");
-        } else if (query instanceof Query.SliceMap && applier.getState().getClusterId() == null) {
-            // The entry of the first Genesis decides whether the cluster is sharded.
+        } else if (query instanceof Query.SliceMap && !barriers.hasOwnGenesis()) {
+            // The entry of the first Genesis decides whether the cluster is sharded, and replaces the map of a backup.
             responder.fail(ErrorCode.UNAVAILABLE, "the new cluster has not logged its slice map yet");
         } else if (query instanceof Query.SliceStatus request) {
             StateMachine state = applier.getState();
