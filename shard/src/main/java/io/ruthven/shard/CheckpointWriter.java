@@ -51,8 +51,8 @@ final class CheckpointWriter {
     /** A replay writes only the retained checkpoints and this many of the newest. */
     private static final int NEWEST_CHECKPOINT_COUNT = 2;
 
-/** A long write is reported in steps of this size, which show its progress to a backup. */
-private static final long REPORT_INTERVAL_BYTES = 64 << 20;
+    /** A long write is reported in steps of this size, which show its progress to a backup. */
+    private static final long REPORT_INTERVAL_BYTES = 64 << 20;
 
     private final Context context;
     private final EventLoop loop;
@@ -128,8 +128,8 @@ private static final long REPORT_INTERVAL_BYTES = 64 << 20;
         private int encodingCount;
         private int writingCount;
         private long imageBytes;
-private int reportedCount;
-private long unreportedBytes;
+        private int reportedCount;
+        private long unreportedBytes;
         private long allowedChangeBytes;
         private volatile boolean isUrgent;
 
@@ -197,28 +197,30 @@ private long unreportedBytes;
                 imageBytes -= image.getRowBytes();
                 if (file != null) {
                     writtenFiles.add(file);
-unreportedBytes += file.size();
-}
-if (unreportedBytes >= REPORT_INTERVAL_BYTES) {
-reportFiles();
-}
+                    unreportedBytes += file.size();
+                }
+                if (unreportedBytes >= REPORT_INTERVAL_BYTES) {
+                    reportFiles();
+                }
                 advanceJob();
             });
         }
 
         private void reportFiles() {
-for (int start = reportedCount; start < writtenFiles.size(); start += FileReport.MAX_FILE_COUNT) {
+            for (int start = reportedCount; start < writtenFiles.size(); start += FileReport.MAX_FILE_COUNT) {
                 sendReport(
                         watermark.position(),
-                        List.copyOf(writtenFiles.subList(start, Math.min(writtenFiles.size(), start + FileReport.MAX_FILE_COUNT))), changeDigests);
-}
-reportedCount = writtenFiles.size();
-unreportedBytes = 0;
-}
+                        List.copyOf(writtenFiles.subList(
+                                start, Math.min(writtenFiles.size(), start + FileReport.MAX_FILE_COUNT))),
+                        changeDigests);
+            }
+            reportedCount = writtenFiles.size();
+            unreportedBytes = 0;
+        }
 
-private void finishJob() {
-job = null;
-reportFiles();
+        private void finishJob() {
+            job = null;
+            reportFiles();
             if (!writtenFiles.isEmpty()) {
                 LOG.info(
                         "Slice checkpoint {}: encoded_ms={} written_ms={} slices={} rows={} bytes={}",

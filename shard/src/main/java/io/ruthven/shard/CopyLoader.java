@@ -65,7 +65,12 @@ final class CopyLoader {
 
     /** Like {@link #loadCopies}, from the server's own files at or below {@code position}. */
     void loadEarlierCopies(List<Integer> slices, long position, Consumer<Batch> onLoaded) {
-        loadBatch(slices, slice -> Stream.concat(streamExactBase(slice, position), listBases(slice, position).stream()).toList(), false, onLoaded);
+        loadBatch(
+                slices,
+                slice -> Stream.concat(streamExactBase(slice, position), listBases(slice, position).stream())
+                        .toList(),
+                false,
+                onLoaded);
     }
 
     /** Such a file needs no replay, so it serves also where the history is deleted. */

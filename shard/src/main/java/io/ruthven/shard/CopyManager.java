@@ -246,7 +246,8 @@ final class CopyManager implements FeedApplier.Host, FileKeeper.Host {
 
     private static boolean changesStatus(Command command) {
         return command instanceof DurabilityCommand
-                || command instanceof AssignCopy || command instanceof DescribeCut
+                || command instanceof AssignCopy
+                || command instanceof DescribeCut
                 || command instanceof RegisterShard;
     }
 

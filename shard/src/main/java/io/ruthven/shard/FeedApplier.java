@@ -212,7 +212,7 @@ final class FeedApplier implements FeedListener {
             if (event.isSliceCheckpoint()) {
                 tasks.add(checkpoints.startCheckpoint(watermark, copies.values(), this::dispatchPages));
             }
-if (queued.cutPhases != null && !selector.canSkipCut(page.position())) {
+            if (queued.cutPhases != null && !selector.canSkipCut(page.position())) {
                 isBlocked = true;
                 tasks.add(createCutTask(watermark, queued.cutPhases));
             }

@@ -41,9 +41,11 @@ final class PastCutReporter {
     @Nullable
     PastCut findDueCut() {
         return link.getStatus().pastCuts().stream()
-                .map(cut -> new PastCut(cut.position(), cut.slices().stream()
-                        .filter(slice -> !recentAttempts.contains(new Attempt(cut.position(), slice)))
-                        .toList()))
+                .map(cut -> new PastCut(
+                        cut.position(),
+                        cut.slices().stream()
+                                .filter(slice -> !recentAttempts.contains(new Attempt(cut.position(), slice)))
+                                .toList()))
                 .filter(cut -> !cut.slices().isEmpty())
                 .findFirst()
                 .orElse(null);
@@ -51,7 +53,8 @@ final class PastCutReporter {
 
     void recordAttempt(long position, List<Integer> slices) {
         if (isAwaited(position)) {
-            List<Attempt> attempts = slices.stream().map(slice -> new Attempt(position, slice)).toList();
+            List<Attempt> attempts =
+                    slices.stream().map(slice -> new Attempt(position, slice)).toList();
             recentAttempts.addAll(attempts);
             expireAttempts(position, attempts);
         }
@@ -69,10 +72,11 @@ final class PastCutReporter {
                 position,
                 pieces.size(),
                 reported -> link.refreshStatus());
-        pieces.forEach((slice, piece) -> piece.getHash().thenAccept(hash -> loop.execute(() -> {
-            SliceSnapshot closed = Objects.requireNonNull(snapshots.get(slice));
-            reporter.addPiece(new SlicePiece(slice, hash, closed.getSummary()), closed.getChangeDigest());
-        })));
+        pieces.forEach((slice, piece) -> piece.getHash()
+                .thenAccept(hash -> loop.execute(() -> {
+                    SliceSnapshot closed = Objects.requireNonNull(snapshots.get(slice));
+                    reporter.addPiece(new SlicePiece(slice, hash, closed.getSummary()), closed.getChangeDigest());
+                })));
     }
 
     /** Repeats no slice while others have had no attempt, or a long rebuild would never end. */

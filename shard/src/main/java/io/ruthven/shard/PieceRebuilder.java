@@ -65,7 +65,7 @@ final class PieceRebuilder {
     }
 
     private final RuthvenClient client;
-private final PastCutReporter pastCuts;
+    private final PastCutReporter pastCuts;
     private final EventLoop loop;
     private final SliceCopies threads;
     private final CopyManager copies;
@@ -90,7 +90,7 @@ private final PastCutReporter pastCuts;
 
     PieceRebuilder(FeedApplier.Context context, CopyManager copies, ShardLimits limits) {
         this.copies = copies;
-pastCuts = new PastCutReporter(context.link(), this::discardPiece);
+        pastCuts = new PastCutReporter(context.link(), this::discardPiece);
         maxBytes = limits.getMaxImageBytes();
         startDelayNs = START_DELAY_RETRY_COUNT * limits.store().retryIntervalNs();
         client = context.link().getClient();
@@ -134,7 +134,7 @@ pastCuts = new PastCutReporter(context.link(), this::discardPiece);
 
     /** Starts to rebuild the past cuts of the current status. */
     void reconcilePastCuts() {
-                if (!isRunning && pastCuts.findDueCut() != null) {
+        if (!isRunning && pastCuts.findDueCut() != null) {
             isRunning = true;
             startBatch();
         }
@@ -150,14 +150,22 @@ pastCuts = new PastCutReporter(context.link(), this::discardPiece);
                 .orElse(-1);
         SliceStatus.PastCut pastCut = pastCuts.findDueCut();
         if (pastCut != null && (position < 0 || pastCuts.isAwaited(position))) {
-            loadBatch(pastCut.position(), copies.listRankedSlices().stream().filter(pastCut.slices()::contains).toList());
+            loadBatch(
+                    pastCut.position(),
+                    copies.listRankedSlices().stream()
+                            .filter(pastCut.slices()::contains)
+                            .toList());
         } else if (position >= 0) {
-            loadBatch(position, Stream.concat(
-                        waitingPieces.keySet().stream().filter(key -> key.position == position).map(PieceKey::slice),
-                        copies.listRankedSlices().stream())
-                .distinct()
-                .filter(slice -> !keptPieces.containsKey(new PieceKey(position, slice)))
-                .toList());
+            loadBatch(
+                    position,
+                    Stream.concat(
+                                    waitingPieces.keySet().stream()
+                                            .filter(key -> key.position == position)
+                                            .map(PieceKey::slice),
+                                    copies.listRankedSlices().stream())
+                            .distinct()
+                            .filter(slice -> !keptPieces.containsKey(new PieceKey(position, slice)))
+                            .toList());
         } else {
             isRunning = false;
         }
@@ -179,7 +187,7 @@ pastCuts = new PastCutReporter(context.link(), this::discardPiece);
 
     private void keepPiece(PieceKey key, HeldPiece piece) {
         discardPiece(key.position, key.slice);
-keptPieces.put(key, piece);
+        keptPieces.put(key, piece);
         CompletableFuture<HeldPiece> result = waitingPieces.remove(key);
         if (result != null) {
             result.complete(piece);
@@ -213,9 +221,9 @@ keptPieces.put(key, piece);
     }
 
     private long measureIdleNs(long position) {
-if (pastCuts.isAwaited(position)) {
-return 0;
-}
+        if (pastCuts.isAwaited(position)) {
+            return 0;
+        }
         Demand demand = demands.get(position);
         return demand == null ? Long.MAX_VALUE : getNowNs() - demand.lastNs;
     }
@@ -260,7 +268,8 @@ return 0;
                 takeSnapshots(start.term());
                 return;
             }
-            SubscribeToFeed request = new SubscribeToFeed(start, threads.getSliceCount(), List.copyOf(temporaryCopies.keySet()), false, position);
+            SubscribeToFeed request = new SubscribeToFeed(
+                    start, threads.getSliceCount(), List.copyOf(temporaryCopies.keySet()), false, position);
             subscription = FeedSubscription.start(client, loop, request, shardId, this);
         }
 
@@ -281,7 +290,7 @@ return 0;
             }
             feed.close();
             threads.applyPage(temporaryCopies, page, List.of(), () -> takeSnapshots(page.term()));
-return false;
+            return false;
         }
 
         @Override
@@ -296,10 +305,13 @@ return false;
                     loop.execute(() -> renderPieces(term));
                 }
             };
-            temporaryCopies.forEach((slice, copy) -> threads.readCopy(copy, contents -> {
-                snapshots.put(slice, contents.takeSnapshot());
-                onVisited.run();
-            }, onVisited));
+            temporaryCopies.forEach((slice, copy) -> threads.readCopy(
+                    copy,
+                    contents -> {
+                        snapshots.put(slice, contents.takeSnapshot());
+                        onVisited.run();
+                    },
+                    onVisited));
         }
 
         private void renderPieces(long term) {
@@ -326,7 +338,7 @@ return false;
         /** Fails the requests of the batch that have no piece. The next batch follows the render, which frees the pages. */
         private void finishBatch(ErrorCode code, String predicate) {
             temporaryCopies.values().forEach(threads::discardCopy);
-pastCuts.recordAttempt(position, slices);
+            pastCuts.recordAttempt(position, slices);
             for (int slice : slices) {
                 CompletableFuture<HeldPiece> result = waitingPieces.remove(new PieceKey(position, slice));
                 if (result != null) {

@@ -267,7 +267,7 @@ final class ShardService implements ShardContext, CopyManager.Listener {
     private void onStatus() {
         copies.reconcileCopies();
         fileKeeper.reconcileFiles(pressure.isDiskFull());
-rebuilder.reconcilePastCuts();
+        rebuilder.reconcilePastCuts();
     }
 
     private void onDiverged(int slice, String description) {

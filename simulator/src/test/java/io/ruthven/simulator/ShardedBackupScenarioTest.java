@@ -93,7 +93,9 @@ class ShardedBackupScenarioTest {
         cluster.runFor(Duration.ofMillis(seed % 2 * 500));
         long position = downloadVoterFiles();
         CompletableFuture<Boolean> download = startSliceDownload(position);
-        cluster.runUntil("part of the backup", () -> download.isDone() || !SliceFileName.listNames(backupDisk).isEmpty());
+        cluster.runUntil(
+                "part of the backup",
+                () -> download.isDone() || !SliceFileName.listNames(backupDisk).isEmpty());
         cluster.getScheduler().drawElement(cluster.getShards()).eraseDisk();
         assertThat(cluster.awaitResult(download)).isTrue();
 
@@ -113,11 +115,20 @@ class ShardedBackupScenarioTest {
         cluster.runFor(Duration.ofSeconds(1));
         cluster.getReplicas().forEach(SimulatedReplica::losePower);
 
-        assertThatThrownBy(() -> takeOfflineBackup(List.of(), true)).hasMessageContaining("nothing else has those rows");
-        assertThatThrownBy(() -> takeOfflineBackup(List.of(earlierBackup), false)).hasMessageContaining("--rebuild-missing-slices");
-        assertRestores(seed % 2 == 0
-                ? takeOfflineBackup(List.of(earlierBackup), true)
-                : takeOfflineBackup(cluster.getShards().stream().skip(1).<DataDirectory>map(SimulatedShardServer::getDisk).toList(), false), 3);
+        assertThatThrownBy(() -> takeOfflineBackup(List.of(), true))
+                .hasMessageContaining("nothing else has those rows");
+        assertThatThrownBy(() -> takeOfflineBackup(List.of(earlierBackup), false))
+                .hasMessageContaining("--rebuild-missing-slices");
+        assertRestores(
+                seed % 2 == 0
+                        ? takeOfflineBackup(List.of(earlierBackup), true)
+                        : takeOfflineBackup(
+                                cluster.getShards().stream()
+                                        .skip(1)
+                                        .<DataDirectory>map(SimulatedShardServer::getDisk)
+                                        .toList(),
+                                false),
+                3);
     }
 
     @Test
@@ -135,7 +146,12 @@ class ShardedBackupScenarioTest {
     }
 
     private void startCluster(long seed) {
-        cluster = new SimulatedCluster(new Scheduler(seed), 3, RaftSettings.DEFAULT, 100, SimulatedShardServer.createTopology(4, 3, SLICE_COUNT));
+        cluster = new SimulatedCluster(
+                new Scheduler(seed),
+                3,
+                RaftSettings.DEFAULT,
+                100,
+                SimulatedShardServer.createTopology(4, 3, SLICE_COUNT));
         cluster.bootstrap();
         workload = new Workload(cluster);
         operator = cluster.startClient(ClientSettings.DEFAULT);
@@ -156,9 +172,12 @@ class ShardedBackupScenarioTest {
         long deletedPosition = closeDate();
         new SliceFileAudit(cluster).awaitDurableFiles();
         submitCommand(new DeleteHistory(deletedPosition));
-        long pastPosition = cluster.awaitResult(operator.submitCommand(workload.getGenerator().createFill())).position();
+        long pastPosition = cluster.awaitResult(
+                        operator.submitCommand(workload.getGenerator().createFill()))
+                .position();
         assertThat(cluster.awaitResult(operator.createCut("intraday"))).isPresent();
-        assertThat(cluster.awaitResult(operator.createCutAt("past", pastPosition, true))).isPresent();
+        assertThat(cluster.awaitResult(operator.createCutAt("past", pastPosition, true)))
+                .isPresent();
         recordCuts();
     }
 
@@ -173,8 +192,13 @@ class ShardedBackupScenarioTest {
     }
 
     private void recordCuts() {
-        for (CutInfo cut : cluster.awaitResult(operator.listCuts()).orElseThrow().value()) {
-            expectedChecksums.put(cut.position(), cluster.awaitResult(operator.fetchCut(cut.position())).orElseThrow().getChecksum());
+        for (CutInfo cut :
+                cluster.awaitResult(operator.listCuts()).orElseThrow().value()) {
+            expectedChecksums.put(
+                    cut.position(),
+                    cluster.awaitResult(operator.fetchCut(cut.position()))
+                            .orElseThrow()
+                            .getChecksum());
         }
     }
 
@@ -191,24 +215,45 @@ class ShardedBackupScenarioTest {
         List<FileSource> sources = client.getConfig().getReplicaIds().stream()
                 .<FileSource>map(id -> new RemoteFileSource(dialer, client.getLoop(), id, client::getClusterId))
                 .toList();
-        return cluster.awaitResult(new BackupDownload(client.getPlatform(), client.getLoop(), backupDisk, sources, minPosition, Duration.ofSeconds(30), step -> {}).downloadFiles());
+        return cluster.awaitResult(new BackupDownload(
+                        client.getPlatform(),
+                        client.getLoop(),
+                        backupDisk,
+                        sources,
+                        minPosition,
+                        Duration.ofSeconds(30),
+                        step -> {})
+                .downloadFiles());
     }
 
     private CompletableFuture<Boolean> startSliceDownload(long position) {
-        return new SliceDownload(operator.getUncheckedClient(), openSlices(position), Duration.ofSeconds(30)).downloadFiles();
+        return new SliceDownload(operator.getUncheckedClient(), openSlices(position), Duration.ofSeconds(30))
+                .downloadFiles();
     }
 
     private SliceBackup openSlices(long position) {
-        return new SliceBackup(backupDisk, new Backup(backupDisk, position, step -> {}).readRetainedSlices(), Runnable::run, step -> {});
+        return new SliceBackup(
+                backupDisk,
+                new Backup(backupDisk, position, step -> {}).readRetainedSlices(),
+                Runnable::run,
+                step -> {});
     }
 
     private long takeOfflineBackup(List<DataDirectory> sources, boolean allowsRebuild) {
         SliceBackup.clearDirectory(backupDisk);
         DataDirectory disk = cluster.getReplicas().get(0).getDisk();
         try (SimulatedProcess process = startProcess("backup-" + sources.size() + "-" + allowsRebuild)) {
-            return cluster.awaitResult(OfflineBackup.startBackup(process,
-                    new OfflineBackup.Source(disk, new LogReader(disk), null, false, Map.of(), new SliceCollector(sources, allowsRebuild, backupDisk, Runnable::run, step -> {})),
-                    backupDisk, step -> {}));
+            return cluster.awaitResult(OfflineBackup.startBackup(
+                    process,
+                    new OfflineBackup.Source(
+                            disk,
+                            new LogReader(disk),
+                            null,
+                            false,
+                            Map.of(),
+                            new SliceCollector(sources, allowsRebuild, backupDisk, Runnable::run, step -> {})),
+                    backupDisk,
+                    step -> {}));
         }
     }
 
@@ -217,21 +262,37 @@ class ShardedBackupScenarioTest {
         cluster.getShards().forEach(SimulatedShardServer::eraseDisk);
         RuthvenClient client = startRestoredCluster(position, serverCount);
 
-        assertThat(expectedChecksums).hasSizeGreaterThan(3).allSatisfy((cutPosition, checksum) ->
-                assertThat(cluster.awaitResult(client.getCutClient().getCut(cutPosition)).getChecksum()).isEqualTo(checksum));
-        assertThat(cluster.awaitResult(client.getCutClient().createCut("restored", "")).getRowCount())
-                .isEqualTo(cluster.getModel().getRowsAt(Math.min(position, cluster.getModel().getPosition())).size());
-        long checkpointPosition = cluster.awaitResult(client.submit(new CheckpointSlices(false))).position();
-        for (int count = 0; cluster.awaitResult(client.getSliceStatus(0, 0)).stablePosition() < checkpointPosition; count++) {
-            assertThat(count).as("polls until the restored cluster has a stable checkpoint").isLessThan(100);
+        assertThat(expectedChecksums)
+                .hasSizeGreaterThan(3)
+                .allSatisfy((cutPosition, checksum) -> assertThat(
+                                cluster.awaitResult(client.getCutClient().getCut(cutPosition))
+                                        .getChecksum())
+                        .isEqualTo(checksum));
+        assertThat(cluster.awaitResult(client.getCutClient().createCut("restored", ""))
+                        .getRowCount())
+                .isEqualTo(cluster.getModel()
+                        .getRowsAt(Math.min(position, cluster.getModel().getPosition()))
+                        .size());
+        long checkpointPosition =
+                cluster.awaitResult(client.submit(new CheckpointSlices(false))).position();
+        for (int count = 0;
+                cluster.awaitResult(client.getSliceStatus(0, 0)).stablePosition() < checkpointPosition;
+                count++) {
+            assertThat(count)
+                    .as("polls until the restored cluster has a stable checkpoint")
+                    .isLessThan(100);
             cluster.runFor(Duration.ofMillis(100));
         }
     }
 
     private RuthvenClient startRestoredCluster(long position, int serverCount) {
         ShardTopology topology = ShardTopology.withDefaultDomains(
-                IntStream.range(FIRST_RESTORED_SHARD_ID, FIRST_RESTORED_SHARD_ID + serverCount).mapToObj(ShardedBackupScenarioTest::createAddress).toList(), SLICE_COUNT);
-        ClusterProperties properties = new ClusterProperties(List.of(createAddress(1)), List.of(), topology, false, null, "", "operator", Map.of());
+                IntStream.range(FIRST_RESTORED_SHARD_ID, FIRST_RESTORED_SHARD_ID + serverCount)
+                        .mapToObj(ShardedBackupScenarioTest::createAddress)
+                        .toList(),
+                SLICE_COUNT);
+        ClusterProperties properties = new ClusterProperties(
+                List.of(createAddress(1)), List.of(), topology, false, null, "", "operator", Map.of());
         PrincipalRegistry registry = PrincipalRegistry.EMPTY
                 .withToken(new Principal("operator", Role.ADMINISTRATOR), new Token("operator"))
                 .withToken(Principal.ofReplica(1), new Token(formatHost(1)));
@@ -241,18 +302,34 @@ class ShardedBackupScenarioTest {
         PrincipalRegistry principals = registry;
         MemoryDirectory voterDisk = new MemoryDirectory(2);
         new Backup(backupDisk, position, step -> {}).restoreReplica(voterDisk, 1, List.of(1), RESTORED_ID);
-        Replica unusedVoter = new Replica(1, ClusterConfig.of(() -> properties, new Token(formatHost(1))),
-                ReplicaSettings.createSmall(RaftSettings.DEFAULT, 1, 100, StoreSettings.TINY, HistorySettings.TINY, FeedLimits.TINY),
-                startProcess(formatHost(1)), voterDisk, ByteBuffer.allocate(ResumeRecord.SIZE_BYTES), () -> principals, ReplicaListener.NONE);
+        Replica unusedVoter = new Replica(
+                1,
+                ClusterConfig.of(() -> properties, new Token(formatHost(1))),
+                ReplicaSettings.createSmall(
+                        RaftSettings.DEFAULT, 1, 100, StoreSettings.TINY, HistorySettings.TINY, FeedLimits.TINY),
+                startProcess(formatHost(1)),
+                voterDisk,
+                ByteBuffer.allocate(ResumeRecord.SIZE_BYTES),
+                () -> principals,
+                ReplicaListener.NONE);
         RestoredPlacement.placeCopies(topology.shards(), SLICE_COUNT).forEach((shardId, slices) -> {
             MemoryDirectory disk = new MemoryDirectory(shardId);
             openSlices(position).selectSlices(slices).restoreServer(disk, shardId, RESTORED_ID);
-            ShardServer unusedServer = new ShardServer(shardId, ClusterConfig.of(() -> properties, new Token(formatHost(shardId))),
-                    new ShardSettings(1, 1, 1, 4, 1L << 30), new ShardLimits(1000, StoreSettings.TINY, 0, 1L << 30),
-                    startProcess(formatHost(shardId)), disk, () -> principals);
+            ShardServer unusedServer = new ShardServer(
+                    shardId,
+                    ClusterConfig.of(() -> properties, new Token(formatHost(shardId))),
+                    new ShardSettings(1, 1, 1, 4, 1L << 30),
+                    new ShardLimits(1000, StoreSettings.TINY, 0, 1L << 30),
+                    startProcess(formatHost(shardId)),
+                    disk,
+                    () -> principals);
         });
         SimulatedProcess process = startProcess("restored-client");
-        return new RuthvenClient(process, process.startEventLoop("client", 0), ClusterConfig.of(() -> properties, new Token("operator")), ClientSettings.DEFAULT);
+        return new RuthvenClient(
+                process,
+                process.startEventLoop("client", 0),
+                ClusterConfig.of(() -> properties, new Token("operator")),
+                ClientSettings.DEFAULT);
     }
 
     private static ReplicaAddress createAddress(int id) {

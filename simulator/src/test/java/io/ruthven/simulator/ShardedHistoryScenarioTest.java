@@ -38,7 +38,8 @@ class ShardedHistoryScenarioTest {
         audit.awaitDurableFiles();
         long lastPosition = scenario.submitCommand(scenario.createFill()).position();
         for (long position = lastPosition; position >= cluster.getFirstCutPosition(); position -= 3) {
-            if (cluster.getModel().findMarksVersion(position).isEmpty() && position >= cluster.getModel().getMaxOldestPosition()) {
+            if (cluster.getModel().findMarksVersion(position).isEmpty()
+                    && position >= cluster.getModel().getMaxOldestPosition()) {
                 assertPastCutIsCorrect(position);
             }
         }
@@ -50,7 +51,9 @@ class ShardedHistoryScenarioTest {
         scenario.commitFills(5);
         cluster.getShards().forEach(SimulatedShardServer::kill);
         for (int offset = 0; offset < 2; offset++) {
-            assertThat(scenario.submitCommand(new CreatePastCut("past-" + offset, position + offset, true)).isSuccess()).isTrue();
+            assertThat(scenario.submitCommand(new CreatePastCut("past-" + offset, position + offset, true))
+                            .isSuccess())
+                    .isTrue();
         }
         assertThat(audit.readStatus(0).oldestUnconfirmedCut()).isEqualTo(Long.MAX_VALUE);
         cluster.getShards().stream().skip(1).forEach(SimulatedShardServer::start);
@@ -62,7 +65,8 @@ class ShardedHistoryScenarioTest {
     @Test
     void releasedUnconfirmedCutReturnsAsAPastCut() {
         cluster.getShards().forEach(SimulatedShardServer::kill);
-        long position = scenario.submitCommand(cluster.createCutCommand("released")).position();
+        long position =
+                scenario.submitCommand(cluster.createCutCommand("released")).position();
         cluster.runFor(Duration.ofSeconds(1));
         scenario.submitCommand(new ReleaseCut(position));
         scenario.submitCommand(new Checkpoint());
@@ -81,14 +85,21 @@ class ShardedHistoryScenarioTest {
         scenario.submitCommand(new DeleteHistory(secondPosition + 1));
         assertThat(readOldestPosition()).isEqualTo(secondPosition);
         restartEverything();
-        assertThat(cluster.awaitResult(cluster.startClient(ClientSettings.DEFAULT).fetchCut(firstPosition))).isPresent();
+        assertThat(cluster.awaitResult(
+                        cluster.startClient(ClientSettings.DEFAULT).fetchCut(firstPosition)))
+                .isPresent();
         assertPastCutIsCorrect(secondPosition + 3);
-        assertThat(scenario.submitCommand(new CreatePastCut("deleted", secondPosition - 1, true)).reason()).isEqualTo(Reason.HISTORY_DELETED);
+        assertThat(scenario.submitCommand(new CreatePastCut("deleted", secondPosition - 1, true))
+                        .reason())
+                .isEqualTo(Reason.HISTORY_DELETED);
 
         scenario.submitCommand(new ReleaseCut(firstPosition));
         scenario.submitCommand(new ReleaseCut(secondPosition));
-        cluster.runUntil("the deletion of the released files", () -> cluster.getShards().stream()
-                .allMatch(server -> server.getDisk().listSliceFiles().get(0).position() == secondPosition));
+        cluster.runUntil(
+                "the deletion of the released files",
+                () -> cluster.getShards().stream()
+                        .allMatch(server ->
+                                server.getDisk().listSliceFiles().get(0).position() == secondPosition));
     }
 
     @Test
@@ -115,7 +126,8 @@ class ShardedHistoryScenarioTest {
     void backupCheckpointReleasesThePreviousOneAndStartsNoHistory() {
         long dayPosition = closeDate();
         scenario.submitCommand(new CheckpointSlices(SliceRetention.BACKUP));
-        long backupPosition = scenario.submitCommand(new CheckpointSlices(SliceRetention.BACKUP)).position();
+        long backupPosition = scenario.submitCommand(new CheckpointSlices(SliceRetention.BACKUP))
+                .position();
         long lastPosition = closeDate();
         audit.awaitDurableFiles();
 
@@ -144,11 +156,14 @@ class ShardedHistoryScenarioTest {
     }
 
     private void assertPastCutIsCorrect(long position) {
-        assertThat(cluster.awaitResult(scenario.client.createCutAt("past-at-" + position, position, true))).as("cut %d", position).isPresent();
+        assertThat(cluster.awaitResult(scenario.client.createCutAt("past-at-" + position, position, true)))
+                .as("cut %d", position)
+                .isPresent();
     }
 
     private long readOldestPosition() {
-        byte[] page = cluster.awaitResult(scenario.client.getUncheckedClient().query(new Query.Cuts(0, 0, false))).value();
+        byte[] page = cluster.awaitResult(scenario.client.getUncheckedClient().query(new Query.Cuts(0, 0, false)))
+                .value();
         long oldestPosition = CutPage.decode(new ByteReader(page)).oldestPosition();
         assertThat(audit.readStatus(0).historyStart()).isEqualTo(oldestPosition);
         return oldestPosition;

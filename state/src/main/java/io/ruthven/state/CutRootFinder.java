@@ -36,7 +36,8 @@ final class CutRootFinder {
     /** Implements {@link StateMachine#findCutRoot}. */
     CompletableFuture<Optional<CutRoot>> findRoot(Catalogs catalogs, long position, Executor workers) {
         ShardCatalog shards = catalogs.findShards();
-        SliceCheckpoint checkpoint = shards == null ? null : shards.getDurability().findCheckpoint(position);
+        SliceCheckpoint checkpoint =
+                shards == null ? null : shards.getDurability().findCheckpoint(position);
         CutRoot pinned = checkpoint == null ? null : checkpoint.findRoot();
         if (pinned != null) {
             return CompletableFuture.completedFuture(Optional.of(pinned));

@@ -58,7 +58,10 @@ final class ReplicatedState {
         boolean isFirst = catalogs.getLog().getGenesis() == null;
         int previousVersion = catalogs.getLog().getVersion();
         ShardCatalog shards = catalogs.findShards();
-        if (shards != null && !genesis.clusterId().equals(Objects.requireNonNull(catalogs.getLog().getGenesis()).clusterId())) {
+        if (shards != null
+                && !genesis.clusterId()
+                        .equals(Objects.requireNonNull(catalogs.getLog().getGenesis())
+                                .clusterId())) {
             shards.clearServers();
         }
         catalogs.getLog().setGenesis(genesis);

@@ -50,12 +50,7 @@ class ShardedDifferentialTest {
                         CommandType.REVERSAL,
                         CommandType.UPDATE_ACCOUNT);
         assertThat(listTypes("UNSUPPORTED_WHEN_SHARDED"))
-                .isSubsetOf(
-                        CommandType.DELETE_HISTORY,
-                        CommandType.DELETE_UNUSED_HISTORY,
-                        CommandType.CREATE_PAST_CUT,
-                        CommandType.CREATE_FORMAT_2_PAST_CUT,
-                        CommandType.CHECKSUM_REPORT);
+                .isSubsetOf(CommandType.CREATE_FORMAT_2_PAST_CUT, CommandType.CHECKSUM_REPORT);
         assertThat(listTypes("APPLIED"))
                 .contains(CommandType.PIN_END_OF_DAY, CommandType.FREEZE_DATES, CommandType.CLOSE_DATES);
         assertThat(outcomes).contains("FILL ROW_HAS_BALANCE", "OPENING_POSITION ROW_HAS_BALANCE", "renewal");

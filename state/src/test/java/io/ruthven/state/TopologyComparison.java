@@ -8,6 +8,8 @@ import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.CheckpointSlices;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.CreatePastCut;
+import io.ruthven.protocol.command.DeleteHistory;
 import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.ReleaseRows;
@@ -93,7 +95,10 @@ final class TopologyComparison {
                     CutRoot.FORMAT_VERSION,
                     pin.restate(),
                     pin.confirmed())));
-        } else if (!(command instanceof WatchCommand)) {
+        } else if (command instanceof CreatePastCut cut) {
+            tryCommand(new Lease(new CreatePastCut(cut.requestId(), cut.position(), true)));
+        } else if (!(command instanceof WatchCommand || command instanceof DeleteHistory)) {
+            // A deletion waits for stable slice files, which this comparison lacks.
             tryCommand(new Lease(command));
         }
         renewAllowance();

@@ -47,7 +47,6 @@ import picocli.CommandLine.Option;
         name = "backup",
         description = "Copy a cluster's positions, fill history and retained cuts, and verify the copy.")
 public final class BackupCommand extends BaseCommand {
-    
 
     /** What an interrupted backup can leave. */
     private static final Set<String> OWN_ENTRIES = Set.of(
@@ -55,7 +54,8 @@ public final class BackupCommand extends BaseCommand {
             SealedFileNames.CHECKPOINTS,
             SealedFileNames.HISTORY,
             SealedFileNames.INDEX,
-            SealedFileNames.FILE_LIST, SealedFileNames.SLICES,
+            SealedFileNames.FILE_LIST,
+            SealedFileNames.SLICES,
             SealedFileNames.SCRATCH,
             "lock",
             "lost+found");
@@ -98,12 +98,17 @@ public final class BackupCommand extends BaseCommand {
                     "With --data-directory: leave out the closed history and cuts through the last cold file that is missing.")
     private boolean omitsMissingHistory;
 
-    @Option(names = "--slice-directory", paramLabel = "DIR",
-            description = "With --data-directory of a sharded cluster: a shard server's data directory or an earlier backup. Repeat it to cover every slice.")
+    @Option(
+            names = "--slice-directory",
+            paramLabel = "DIR",
+            description =
+                    "With --data-directory of a sharded cluster: a shard server's data directory or an earlier backup. Repeat it to cover every slice.")
     private List<Path> sliceDirectories = new ArrayList<>();
 
-    @Option(names = "--rebuild-missing-slices",
-            description = "With --data-directory: leave out the slice files that are missing, if the restored cluster can compute them from the history.")
+    @Option(
+            names = "--rebuild-missing-slices",
+            description =
+                    "With --data-directory: leave out the slice files that are missing, if the restored cluster can compute them from the history.")
     private boolean rebuildsMissingSlices;
 
     @Option(
@@ -191,7 +196,7 @@ public final class BackupCommand extends BaseCommand {
     private BackupManifest copyCluster(Path outputDirectory, @Nullable PreviousBackup previousBackup)
             throws IOException {
         ClusterConfig config = clientOptions.loadConfig();
-        
+
         ClientSettings settings = clientOptions.createSettings(config);
         List<Integer> learnerIds = settings.selectReplicaIds(config).stream()
                 .filter(config::isLearner)
@@ -204,14 +209,16 @@ public final class BackupCommand extends BaseCommand {
                                 : settings.withSite(null).withReplica(ClientSettings.ANY_REPLICA));
                 DataDirectory directory = DiskDirectory.open(outputDirectory);
                 FileWorkers workers = new FileWorkers()) {
-            ClusterBackup cluster = new ClusterBackup(client, learnerIds, directory, clientOptions.getTimeout(), workers, this::printMessage);
+            ClusterBackup cluster = new ClusterBackup(
+                    client, learnerIds, directory, clientOptions.getTimeout(), workers, this::printMessage);
             long minPosition = cluster.logCheckpoint();
             if (previousBackup != null) {
                 previousBackup.linkFiles(outputDirectory);
             }
             Backup backup = cluster.downloadFiles(minPosition);
             if (backup == null) {
-                throw new CommandFailedException("files in " + outputDirectory + " fail their checksums after " + ClusterBackup.MAX_DOWNLOAD_COUNT + " downloads");
+                throw new CommandFailedException("files in " + outputDirectory + " fail their checksums after "
+                        + ClusterBackup.MAX_DOWNLOAD_COUNT + " downloads");
             }
             return completeBackup(backup, workers, slices -> {});
         }
@@ -236,7 +243,7 @@ public final class BackupCommand extends BaseCommand {
         CompletableFuture<Long> fatalError = new CompletableFuture<>();
         try (DataDirectory source = DiskDirectory.open(disk);
                 DataDirectory target = DiskDirectory.open(outputDirectory);
-FileWorkers workers = new FileWorkers()) {
+                FileWorkers workers = new FileWorkers()) {
             LogReader log = new LogReader(source);
             String possibleLoss = ResumeMemory.describePossibleLoss(disk, log);
             if (possibleLoss != null && !allowsDamagedLog) {
@@ -255,7 +262,15 @@ FileWorkers workers = new FileWorkers()) {
                                         log,
                                         archive,
                                         omitsMissingHistory,
-                                        ReplicaSettings.parseUnitChangeResults(unitChangeResults), new SliceCollector(sliceDirectories.stream().<DataDirectory>map(DiskDirectory::openReadOnly).toList(), rebuildsMissingSlices, target, workers, this::printMessage)),
+                                        ReplicaSettings.parseUnitChangeResults(unitChangeResults),
+                                        new SliceCollector(
+                                                sliceDirectories.stream()
+                                                        .<DataDirectory>map(DiskDirectory::openReadOnly)
+                                                        .toList(),
+                                                rebuildsMissingSlices,
+                                                target,
+                                                workers,
+                                                this::printMessage)),
                                 target,
                                 this::printMessage)
                         .applyToEither(fatalError, Function.identity())
@@ -274,7 +289,8 @@ FileWorkers workers = new FileWorkers()) {
         backup.deleteUnlistedFiles();
         BackupManifest manifest = BackupManifest.describeBackup(backup, BackupManifest.FORMAT_VERSION);
         if (manifest.isSharded()) {
-            SliceBackup slices = new SliceBackup(backup.directory(), backup.readRetainedSlices(), workers, this::printMessage);
+            SliceBackup slices =
+                    new SliceBackup(backup.directory(), backup.readRetainedSlices(), workers, this::printMessage);
             sliceCheck.accept(slices);
             slices.deleteUnlistedFiles();
         }

@@ -56,7 +56,6 @@ record BackupManifest(int formatVersion, String checksum, BackupSummary summary)
         }
         return Sha256.computeHex(
                 new ByteWriter().writeList(files, SealedFileInfo::encode).toByteArray());
-        
     }
 
     static BackupManifest readFrom(Path directory) throws IOException {
@@ -75,7 +74,8 @@ record BackupManifest(int formatVersion, String checksum, BackupSummary summary)
                     json.required("checksum").asString(),
                     new BackupSummary(
                             UUID.fromString(json.required("cluster_id").asString()),
-                            json.required("position").asLong(), json.path("slice_count").asInt(0),
+                            json.required("position").asLong(),
+                            json.path("slice_count").asInt(0),
                             json.required("sources")
                                     .valueStream()
                                     .map(BackupManifest::parseLastFill)
@@ -86,16 +86,18 @@ record BackupManifest(int formatVersion, String checksum, BackupSummary summary)
     }
 
     boolean isSharded() {
-return summary.sliceCount() > 0;
-}
+        return summary.sliceCount() > 0;
+    }
 
-JsonObject toJson() {
-        JsonObject json = new JsonObject().put("format_version", formatVersion).put("cluster_id", summary.clusterId()).put("position", summary.position());
+    JsonObject toJson() {
+        JsonObject json = new JsonObject()
+                .put("format_version", formatVersion)
+                .put("cluster_id", summary.clusterId())
+                .put("position", summary.position());
         if (isSharded()) {
             json.put("slice_count", summary.sliceCount());
         }
-        return json.put("checksum", checksum)
-                .put("sources", describeSources());
+        return json.put("checksum", checksum).put("sources", describeSources());
     }
 
     List<JsonObject> describeSources() {

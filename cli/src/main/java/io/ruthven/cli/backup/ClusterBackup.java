@@ -30,7 +30,13 @@ import org.jspecify.annotations.Nullable;
  * @param learnerIds the learners that supply the files before any voter does
  * @param timeout the longest wait for the next file
  */
-record ClusterBackup(RuthvenClient client, List<Integer> learnerIds, DataDirectory directory, Duration timeout, Executor workers, Consumer<String> progressListener) {
+record ClusterBackup(
+        RuthvenClient client,
+        List<Integer> learnerIds,
+        DataDirectory directory,
+        Duration timeout,
+        Executor workers,
+        Consumer<String> progressListener) {
     static final int MAX_DOWNLOAD_COUNT = 3;
 
     /** Returns the position of a checkpoint that has every command from before this call. */
@@ -55,7 +61,8 @@ record ClusterBackup(RuthvenClient client, List<Integer> learnerIds, DataDirecto
             }
             SliceBackup slices = new SliceBackup(directory, backup.readRetainedSlices(), workers, progressListener);
             if (!new SliceDownload(client, slices, timeout).downloadFiles().join()) {
-                progressListener.accept("the cluster has released a slice checkpoint; continuing with a later checkpoint");
+                progressListener.accept(
+                        "the cluster has released a slice checkpoint; continuing with a later checkpoint");
                 minPosition = submitCommand(new Checkpoint());
             } else if (slices.deleteCorruptFiles()) {
                 return backup;
@@ -71,7 +78,8 @@ record ClusterBackup(RuthvenClient client, List<Integer> learnerIds, DataDirecto
     private long submitCommand(Command command) {
         Result result = client.submit(command).join();
         if (!result.isSuccess()) {
-            throw new CommandFailedException("cannot log a checkpoint: " + result.reason().getDescription());
+            throw new CommandFailedException(
+                    "cannot log a checkpoint: " + result.reason().getDescription());
         }
         return result.position();
     }
@@ -82,14 +90,18 @@ record ClusterBackup(RuthvenClient client, List<Integer> learnerIds, DataDirecto
         progressListener.accept("waiting for slice checkpoint " + position);
         for (int confirmedCount = 0; confirmedCount < sliceCount; ) {
             int previousCount = confirmedCount;
-            confirmedCount = Polling.pollUntil(timeout, count -> count > previousCount, () -> client.getSliceStatus(0, 0).join().checkpoints().stream()
-                    .filter(checkpoint -> checkpoint.getPosition() >= position && checkpoint.isRetained())
-                    .mapToInt(SliceStatus.Checkpoint::confirmedCount)
-                    .max()
-                    .orElse(0));
+            confirmedCount = Polling.pollUntil(
+                    timeout,
+                    count -> count > previousCount,
+                    () -> client.getSliceStatus(0, 0).join().checkpoints().stream()
+                            .filter(checkpoint -> checkpoint.getPosition() >= position && checkpoint.isRetained())
+                            .mapToInt(SliceStatus.Checkpoint::confirmedCount)
+                            .max()
+                            .orElse(0));
             if (confirmedCount <= previousCount) {
-                progressListener.accept("ruthven: warning: " + (sliceCount - confirmedCount) + " slices lack two equal files at position " + position
-                        + " after " + timeout.toMillis() + " ms without progress, so a restored cluster will replay more history for them");
+                progressListener.accept("ruthven: warning: " + (sliceCount - confirmedCount)
+                        + " slices lack two equal files at position " + position + " after " + timeout.toMillis()
+                        + " ms without progress, so a restored cluster will replay more history for them");
                 return;
             }
         }
@@ -98,9 +110,11 @@ record ClusterBackup(RuthvenClient client, List<Integer> learnerIds, DataDirecto
     private Backup downloadVoterFiles(long minPosition) {
         Dialer dialer = new Dialer(client.getPlatform(), client.getConfig());
         List<FileSource> replicas = Stream.concat(learnerIds.stream(), client.getConfig().getReplicaIds().stream())
-                .<FileSource>map(replicaId -> new RemoteFileSource(dialer, client.getLoop(), replicaId, client::getClusterId))
+                .<FileSource>map(
+                        replicaId -> new RemoteFileSource(dialer, client.getLoop(), replicaId, client::getClusterId))
                 .toList();
-        BackupDownload download = new BackupDownload(client.getPlatform(), client.getLoop(), directory, replicas, minPosition, timeout, progressListener);
+        BackupDownload download = new BackupDownload(
+                client.getPlatform(), client.getLoop(), directory, replicas, minPosition, timeout, progressListener);
         return new Backup(directory, download.downloadFiles().join(), progressListener);
     }
 }

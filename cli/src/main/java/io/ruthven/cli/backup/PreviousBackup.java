@@ -15,13 +15,16 @@ import java.util.List;
 record PreviousBackup(Path directory) {
     /** Links every file that {@code outputDirectory} lacks. The download replaces any that the cluster does not have. */
     void linkFiles(Path outputDirectory) throws IOException {
-        for (String subdirectory :
-                List.of(SealedFileNames.CATALOG, SealedFileNames.CHECKPOINTS, SealedFileNames.HISTORY, SealedFileNames.SLICES)) {
+        for (String subdirectory : List.of(
+                SealedFileNames.CATALOG,
+                SealedFileNames.CHECKPOINTS,
+                SealedFileNames.HISTORY,
+                SealedFileNames.SLICES)) {
             try (DataDirectory files = DiskDirectory.openReadOnly(directory)) {
                 if (!Files.isDirectory(directory.resolve(subdirectory))) {
-continue;
-}
-Path linkDirectory = Files.createDirectories(outputDirectory.resolve(subdirectory));
+                    continue;
+                }
+                Path linkDirectory = Files.createDirectories(outputDirectory.resolve(subdirectory));
                 for (String name : files.listFiles(subdirectory)) {
                     linkFile(outputDirectory.resolve(name), directory.resolve(name));
                 }

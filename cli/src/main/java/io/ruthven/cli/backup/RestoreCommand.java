@@ -58,7 +58,11 @@ public final class RestoreCommand extends BaseCommand {
     @Option(names = "--replicas", paramLabel = "N", description = "With --directory: 1, 3 or 5 replicas (default: 3).")
     private int replicaCount = LocalClusterSettings.DEFAULT.replicaCount();
 
-    @Option(names = "--shards", paramLabel = "K", description = "With --directory and a sharded backup: the number of shard servers (default: as in the backup).")
+    @Option(
+            names = "--shards",
+            paramLabel = "K",
+            description =
+                    "With --directory and a sharded backup: the number of shard servers (default: as in the backup).")
     private @Nullable Integer shardCount;
 
     @Option(names = "--config", paramLabel = "FILE", description = "The cluster.properties file of the new cluster.")
@@ -107,21 +111,36 @@ public final class RestoreCommand extends BaseCommand {
             Backup backup = new Backup(source, manifest.summary().position(), this::printMessage);
             // The run that prints the cluster ID has verified every file, so the others read only what they copy.
             boolean isFirst = givenClusterId == null;
-            verifyVoterFiles(workingDirectory, backup, manifest, isFirst || config == null || !config.isShard(Objects.requireNonNull(replicaId)));
+            verifyVoterFiles(
+                    workingDirectory,
+                    backup,
+                    manifest,
+                    isFirst || config == null || !config.isShard(Objects.requireNonNull(replicaId)));
             RetainedSlices retained = manifest.isSharded() ? backup.readRetainedSlices() : null;
             if (config == null) {
                 localSettings = addShardServers(localSettings, retained);
             }
             RestorePlan plan = config == null
                     ? RestorePlan.forLocalCluster(root, localSettings)
-                    : RestorePlan.forServer(config, Objects.requireNonNull(replicaId), root, manifest.summary().sliceCount());
-            if ((LocalCluster.existsIn(root) && !LocalCluster.open(root).getReplicaIds().equals(List.copyOf(plan.directories().keySet())))
-                    || (LocalCluster.existsIn(root) && !LocalCluster.open(root).getShardIds().equals(List.copyOf(plan.slicesByShardId().keySet())))
+                    : RestorePlan.forServer(
+                            config,
+                            Objects.requireNonNull(replicaId),
+                            root,
+                            manifest.summary().sliceCount());
+            if ((LocalCluster.existsIn(root)
+                            && !LocalCluster.open(root)
+                                    .getReplicaIds()
+                                    .equals(List.copyOf(plan.directories().keySet())))
+                    || (LocalCluster.existsIn(root)
+                            && !LocalCluster.open(root)
+                                    .getShardIds()
+                                    .equals(List.copyOf(plan.slicesByShardId().keySet())))
                     || plan.directories().values().stream().anyMatch(RestoreCommand::hasLogEntries)) {
                 requireEmpty(root);
             }
             clusterId = resolveClusterId(manifest, plan);
-            SliceBackup slices = retained == null ? null : new SliceBackup(source, retained, workers, this::printMessage);
+            SliceBackup slices =
+                    retained == null ? null : new SliceBackup(source, retained, workers, this::printMessage);
             if (slices != null) {
                 verifySlices(workingDirectory, isFirst ? slices : slices.selectSlices(plan.listSlices()));
             }
@@ -145,29 +164,37 @@ public final class RestoreCommand extends BaseCommand {
     }
 
     /** Unless {@code readsAll}, it checks only the checkpoint, which lists the slice files. */
-    private static void verifyVoterFiles(WorkingDirectory workingDirectory, Backup backup, BackupManifest manifest, boolean readsAll) throws IOException {
+    private static void verifyVoterFiles(
+            WorkingDirectory workingDirectory, Backup backup, BackupManifest manifest, boolean readsAll)
+            throws IOException {
         boolean matchesManifest;
         if (readsAll) {
             workingDirectory.downloadFiles(key -> !key.startsWith(SealedFileNames.SLICES + "/"));
             backup.verifyFiles();
-            matchesManifest = BackupManifest.describeBackup(backup, manifest.formatVersion()).equals(manifest);
+            matchesManifest = BackupManifest.describeBackup(backup, manifest.formatVersion())
+                    .equals(manifest);
         } else {
             String checkpointName = SealedFileNames.formatName(SealedFileNames.CHECKPOINTS, backup.position());
-            workingDirectory.downloadFiles(key -> key.equals(checkpointName) || key.startsWith(SealedFileNames.FILE_LIST + "/"));
-            matchesManifest = BackupManifest.computeChecksum(backup, manifest.formatVersion()).equals(manifest.checksum());
+            workingDirectory.downloadFiles(
+                    key -> key.equals(checkpointName) || key.startsWith(SealedFileNames.FILE_LIST + "/"));
+            matchesManifest = BackupManifest.computeChecksum(backup, manifest.formatVersion())
+                    .equals(manifest.checksum());
         }
         if (!matchesManifest) {
-            throw new CommandFailedException("the files in " + workingDirectory.getPath() + " do not match the checksum, cluster or sources in " + BackupManifest.FILE_NAME);
+            throw new CommandFailedException("the files in " + workingDirectory.getPath()
+                    + " do not match the checksum, cluster or sources in " + BackupManifest.FILE_NAME);
         }
     }
 
     private static void verifySlices(WorkingDirectory workingDirectory, SliceBackup slices) throws IOException {
-        Set<String> names = slices.files().keySet().stream().map(SliceFileName::toString).collect(Collectors.toSet());
+        Set<String> names =
+                slices.files().keySet().stream().map(SliceFileName::toString).collect(Collectors.toSet());
         workingDirectory.downloadFiles(names::contains);
         slices.verifyFiles();
     }
 
-    private static void writeDirectories(RestorePlan plan, Backup backup, @Nullable SliceBackup slices, UUID clusterId) {
+    private static void writeDirectories(
+            RestorePlan plan, Backup backup, @Nullable SliceBackup slices, UUID clusterId) {
         plan.directories().forEach((id, directory) -> {
             try (DataDirectory target = DiskDirectory.open(directory)) {
                 List<Integer> ownSlices = plan.slicesByShardId().getOrDefault(id, List.of());
@@ -189,11 +216,21 @@ public final class RestoreCommand extends BaseCommand {
             return settings;
         }
         if (shardCount != null && shardCount < Slices.COPY_COUNT) {
-            throw new UsageException("--shards must be at least " + Slices.COPY_COUNT + " for a sharded backup, not " + shardCount);
+            throw new UsageException(
+                    "--shards must be at least " + Slices.COPY_COUNT + " for a sharded backup, not " + shardCount);
         }
         int sliceCount = retained.map().getSliceCount();
-        long previousCount = retained.map().shardIdsBySlice().stream().flatMap(List::stream).distinct().count();
-        return settings.withSliceCount(sliceCount).withShardCount(shardCount != null ? shardCount : (int) Math.max(Slices.COPY_COUNT, Math.min(previousCount, Slices.COPY_COUNT * sliceCount)));
+        long previousCount = retained.map().shardIdsBySlice().stream()
+                .flatMap(List::stream)
+                .distinct()
+                .count();
+        return settings.withSliceCount(sliceCount)
+                .withShardCount(
+                        shardCount != null
+                                ? shardCount
+                                : (int) Math.max(
+                                        Slices.COPY_COUNT,
+                                        Math.min(previousCount, (long) Slices.COPY_COUNT * sliceCount)));
     }
 
     private UUID resolveClusterId(BackupManifest manifest, RestorePlan plan) {
@@ -205,7 +242,8 @@ public final class RestoreCommand extends BaseCommand {
             return UUID.fromString(random.substring(0, random.length() - suffix.length()) + suffix);
         }
         if (!givenClusterId.toString().endsWith(suffix)) {
-            throw new UsageException("--cluster-id " + givenClusterId + " was not printed by a restore of this backup" + (manifest.isSharded() ? " with these shard servers and failure domains" : ""));
+            throw new UsageException("--cluster-id " + givenClusterId + " was not printed by a restore of this backup"
+                    + (manifest.isSharded() ? " with these shard servers and failure domains" : ""));
         }
         return givenClusterId;
     }

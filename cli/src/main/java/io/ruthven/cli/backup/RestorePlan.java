@@ -26,7 +26,11 @@ import org.jspecify.annotations.Nullable;
  * @param slicesByShardId the first slice map, which the new leader derives in the same way; empty without shard servers
  * @param directories by ID, the data directories of the voters and shard servers on this machine
  */
-record RestorePlan(List<Integer> voterIds, Map<Integer, List<Integer>> slicesByShardId, Map<Integer, Path> directories, @Nullable DataDirectory archive) {
+record RestorePlan(
+        List<Integer> voterIds,
+        Map<Integer, List<Integer>> slicesByShardId,
+        Map<Integer, Path> directories,
+        @Nullable DataDirectory archive) {
     /** Plans what {@link LocalCluster#create} configures. */
     static RestorePlan forLocalCluster(Path directory, LocalClusterSettings settings) {
         int voterCount = settings.replicaCount();
@@ -40,23 +44,31 @@ record RestorePlan(List<Integer> voterIds, Map<Integer, List<Integer>> slicesByS
                         .map(id -> new ReplicaAddress(id, InetSocketAddress.createUnresolved("localhost", id), null))
                         .toList(),
                 settings.sliceCount());
-        return new RestorePlan(directories.keySet().stream().limit(voterCount).toList(), RestoredPlacement.placeCopies(topology.shards(), topology.sliceCount()), directories, null);
+        return new RestorePlan(
+                directories.keySet().stream().limit(voterCount).toList(),
+                RestoredPlacement.placeCopies(topology.shards(), topology.sliceCount()),
+                directories,
+                null);
     }
 
     /** {@code sliceCount} is that of the backup, or 0 if it has no shard servers. */
     static RestorePlan forServer(ClusterConfig config, int serverId, Path dataDirectory, int sliceCount) {
         if (config.getShards().isEmpty() != (sliceCount == 0)) {
-            throw new UsageException(sliceCount == 0
-                    ? "--config lists shard servers, but the backup is of a cluster without any"
-                    : "the backup is of a sharded cluster, but --config lists no shard servers");
+            throw new UsageException(
+                    sliceCount == 0
+                            ? "--config lists shard servers, but the backup is of a cluster without any"
+                            : "the backup is of a sharded cluster, but --config lists no shard servers");
         }
         if (sliceCount != 0 && config.getSliceCount() != sliceCount) {
-            throw new UsageException("--config has a slice count of " + config.getSliceCount() + ", but a restore keeps that of the backup; set slices=" + sliceCount);
+            throw new UsageException("--config has a slice count of " + config.getSliceCount()
+                    + ", but a restore keeps that of the backup; set slices=" + sliceCount);
         }
-        return new RestorePlan(config.getReplicaIds(), RestoredPlacement.placeCopies(config.getShards(), sliceCount), Map.of(serverId, dataDirectory), ReplicaSettings.parseArchive(config.getServerSettings()));
+        return new RestorePlan(
+                config.getReplicaIds(),
+                RestoredPlacement.placeCopies(config.getShards(), sliceCount),
+                Map.of(serverId, dataDirectory),
+                ReplicaSettings.parseArchive(config.getServerSettings()));
     }
-
-    
 
     /** Returns the slices of the shard servers on this machine. */
     Set<Integer> listSlices() {

@@ -76,7 +76,7 @@ public final class HistoryCommand {
                 requireCheckInLog(client);
             }
             awaitStableSlices(client, position);
-Result result =
+            Result result =
                     client.submit(new DeleteHistory(position, releasesCuts)).join();
             if (result.status() == Status.CONFLICT) {
                 throw describeRetainedCut(result.position(), position);
@@ -90,11 +90,13 @@ Result result =
                 return;
             }
             long retainedPosition = client.getSliceStatus(0, 0).join().checkpoints().stream()
-                    .filter(checkpoint -> checkpoint.retention().canStartHistory() && checkpoint.getPosition() <= position)
+                    .filter(checkpoint ->
+                            checkpoint.retention().canStartHistory() && checkpoint.getPosition() <= position)
                     .mapToLong(SliceStatus.Checkpoint::getPosition)
                     .max()
                     .orElse(0);
-            if (!Polling.waitUntil(getTimeout(), () -> client.getSliceStatus(0, 0).join().stablePosition() >= retainedPosition)) {
+            if (!Polling.waitUntil(
+                    getTimeout(), () -> client.getSliceStatus(0, 0).join().stablePosition() >= retainedPosition)) {
                 throw new CommandFailedException("nothing was deleted, because slice checkpoint " + retainedPosition
                         + " is not stable yet; that needs three running copies of every slice");
             }

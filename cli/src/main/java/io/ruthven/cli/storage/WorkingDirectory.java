@@ -21,7 +21,7 @@ public final class WorkingDirectory {
     private final Location location;
     private final Path path;
     private final @Nullable S3Mirror mirror;
-private final Set<String> downloadedKeys = new HashSet<>();
+    private final Set<String> downloadedKeys = new HashSet<>();
 
     @FunctionalInterface
     public interface Job<T> {
@@ -84,7 +84,10 @@ private final Set<String> downloadedKeys = new HashSet<>();
     /** Downloads the objects whose keys meet {@code filter}, unless an earlier call has. */
     public void downloadFiles(Predicate<String> filter) throws IOException {
         if (mirror != null) {
-            mirror.downloadFiles(mirror.listKeys().stream().filter(filter).filter(downloadedKeys::add).toList());
+            mirror.downloadFiles(mirror.listKeys().stream()
+                    .filter(filter)
+                    .filter(downloadedKeys::add)
+                    .toList());
         }
     }
 

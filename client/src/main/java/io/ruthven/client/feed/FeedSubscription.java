@@ -205,7 +205,12 @@ public final class FeedSubscription implements AutoCloseable {
         remainingTickCount = MAX_SILENT_TICKS_AT_START;
         Consumer<Response> handler = response -> onResponse(opened, response);
         Runnable sender = () -> opened.send(
-                new SubscribeToFeed(getWatermark(), request.sliceCount(), request.slices(), request.isLiveBook(), request.lastPosition()),
+                new SubscribeToFeed(
+                        getWatermark(),
+                        request.sliceCount(),
+                        request.slices(),
+                        request.isLiveBook(),
+                        request.lastPosition()),
                 handler);
         if (getWatermark().position() > 0 && getWatermark().term() == 0) {
             // A cut does not name its term, so the client's watermark identifies the history instead.

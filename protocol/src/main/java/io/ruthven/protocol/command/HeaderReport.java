@@ -12,7 +12,8 @@ import java.util.List;
  *
  * @param bucketDigests the row digests that the voter has rebuilt for a past cut, which has no marker; otherwise empty
  */
-public record HeaderReport(long position, int replicaId, PieceHash headerHash, PieceHash referenceHash, List<Long> bucketDigests)
+public record HeaderReport(
+        long position, int replicaId, PieceHash headerHash, PieceHash referenceHash, List<Long> bucketDigests)
         implements Command {
     public HeaderReport {
         Fields.checkId("replica_id", replicaId);
@@ -27,7 +28,12 @@ public record HeaderReport(long position, int replicaId, PieceHash headerHash, P
     }
 
     public HeaderReport withBucketDigests(long[] digests) {
-        return new HeaderReport(position, replicaId, headerHash, referenceHash, Arrays.stream(digests).boxed().toList());
+        return new HeaderReport(
+                position,
+                replicaId,
+                headerHash,
+                referenceHash,
+                Arrays.stream(digests).boxed().toList());
     }
 
     @Override
@@ -39,7 +45,7 @@ public record HeaderReport(long position, int replicaId, PieceHash headerHash, P
     public void encodeBody(ByteWriter writer) {
         headerHash.encode(writer.writeVarLong(position).writeVarLong(replicaId));
         referenceHash.encode(writer);
-writer.writeList(bucketDigests, (digest, output) -> output.writeLong(digest));
+        writer.writeList(bucketDigests, (digest, output) -> output.writeLong(digest));
     }
 
     static HeaderReport decodeBody(ByteReader reader) {
@@ -47,6 +53,7 @@ writer.writeList(bucketDigests, (digest, output) -> output.writeLong(digest));
                 reader.readVarLong(),
                 reader.readVarInt(Integer.MAX_VALUE),
                 PieceHash.decode(reader),
-                PieceHash.decode(reader), reader.readList(ByteReader::readLong));
+                PieceHash.decode(reader),
+                reader.readList(ByteReader::readLong));
     }
 }

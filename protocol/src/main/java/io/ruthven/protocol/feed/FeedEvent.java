@@ -19,8 +19,14 @@ public record FeedEvent(Command command, long[] bucketDigests) {
     /** Returns whether an applied command of this type is an event. */
     public static boolean isEventType(CommandType type) {
         return switch (type) {
-            case MARK_LOOKUP, START_SHARDING, REGISTER_SHARD, ASSIGN_COPY, REMOVE_COPY, RETRACT_HELD, JOIN_COPIES, DESCRIBE_CUT ->
-                true;
+            case MARK_LOOKUP,
+                    START_SHARDING,
+                    REGISTER_SHARD,
+                    ASSIGN_COPY,
+                    REMOVE_COPY,
+                    RETRACT_HELD,
+                    JOIN_COPIES,
+                    DESCRIBE_CUT -> true;
             default -> isMarkerType(type);
         };
     }

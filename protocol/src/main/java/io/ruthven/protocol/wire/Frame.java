@@ -69,7 +69,9 @@ public record Frame(long requestId, Message message) {
                 in -> new Request.SubscribeToFeed(
                         Watermark.decode(in),
                         readCount(in),
-                        in.readList(ByteReader::readUnsignedByte), in.readBoolean(), in.readVarLong())),
+                        in.readList(ByteReader::readUnsignedByte),
+                        in.readBoolean(),
+                        in.readVarLong())),
         new Type(43, Request.GetCutSummary.class, Request.GetCutSummary::decode),
         new Type(
                 44,

@@ -31,7 +31,8 @@ public record SliceStatus(
         long oldestUnconfirmedCut,
         List<Integer> drainedIds,
         List<CopyState> copies,
-        List<Checkpoint> checkpoints, List<PastCut> pastCuts) {
+        List<Checkpoint> checkpoints,
+        List<PastCut> pastCuts) {
     /** {@code slices} are the server's unconfirmed ones. */
     public record PastCut(long position, List<Integer> slices) {
         private void encode(ByteWriter writer) {
@@ -42,7 +43,6 @@ public record SliceStatus(
             return new PastCut(reader.readVarLong(), reader.readList(ByteReader::readUnsignedByte));
         }
     }
-
 
     /** {@code files} has the confirmed files of the server's slices, and {@code confirmedCount} counts those of all slices. */
     public record Checkpoint(Watermark watermark, SliceRetention retention, int confirmedCount, List<SliceFile> files) {
@@ -64,11 +64,15 @@ public record SliceStatus(
         private void encode(ByteWriter writer) {
             watermark.encode(writer);
             retention.encode(writer);
-writer.writeVarLong(confirmedCount).writeList(files, SliceFile::encode);
+            writer.writeVarLong(confirmedCount).writeList(files, SliceFile::encode);
         }
 
         private static Checkpoint decode(ByteReader reader) {
-            return new Checkpoint(Watermark.decode(reader), SliceRetention.decode(reader), reader.readVarInt(Slices.BUCKET_COUNT), reader.readList(SliceFile::decode));
+            return new Checkpoint(
+                    Watermark.decode(reader),
+                    SliceRetention.decode(reader),
+                    reader.readVarInt(Slices.BUCKET_COUNT),
+                    reader.readList(SliceFile::decode));
         }
     }
 
@@ -79,7 +83,7 @@ writer.writeVarLong(confirmedCount).writeList(files, SliceFile::encode);
         writer.writeVarLong(oldestUnconfirmedCut);
         writer.writeList(drainedIds, (shardId, output) -> output.writeByte(shardId));
         writer.writeList(copies, CopyState::encode).writeList(checkpoints, Checkpoint::encode);
-writer.writeList(pastCuts, PastCut::encode);
+        writer.writeList(pastCuts, PastCut::encode);
     }
 
     public static SliceStatus decode(ByteReader reader) {
@@ -93,6 +97,7 @@ writer.writeList(pastCuts, PastCut::encode);
                 reader.readVarLong(),
                 reader.readList(ByteReader::readUnsignedByte),
                 reader.readList(CopyState::decode),
-                reader.readList(Checkpoint::decode), reader.readList(PastCut::decode));
+                reader.readList(Checkpoint::decode),
+                reader.readList(PastCut::decode));
     }
 }

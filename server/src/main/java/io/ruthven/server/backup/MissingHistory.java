@@ -59,8 +59,11 @@ final class MissingHistory {
                                 position >= minOldestPosition && checkpoints.getBaseCheckpoint(position) == position)
                         .filter(position -> hasStableSlices(state, position))
                         .min(Comparator.naturalOrder())
-                        .orElseThrow(() -> new RequestFailedException(ErrorCode.FAILED_PRECONDITION,
-                                "cannot omit the history up to position " + minOldestPosition + ": no retained slice checkpoint from there on is stable, so the rows need it")),
+                        .orElseThrow(
+                                () -> new RequestFailedException(
+                                        ErrorCode.FAILED_PRECONDITION,
+                                        "cannot omit the history up to position " + minOldestPosition
+                                                + ": no retained slice checkpoint from there on is stable, so the rows need it")),
                 listCuts(state),
                 missingSegments);
     }
@@ -74,7 +77,9 @@ final class MissingHistory {
 
     private static boolean hasStableSlices(StateMachine state, long position) {
         ShardCatalog shards = state.findShardCatalog();
-        return shards == null || (shards.getDurability().canStartHistory(position) && position <= shards.getDurability().getStablePosition());
+        return shards == null
+                || (shards.getDurability().canStartHistory(position)
+                        && position <= shards.getDurability().getStablePosition());
     }
 
     private static boolean isCheckpoint(String name) {

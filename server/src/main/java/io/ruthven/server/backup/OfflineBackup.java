@@ -58,8 +58,10 @@ public final class OfflineBackup {
     public interface SliceSource {
         /** Refuses a sharded cluster that has any slice file. */
         SliceSource NONE = (retained, onOmitted) -> {
-            if (retained.checkpoints().stream().anyMatch(checkpoint -> !checkpoint.files().isEmpty())) {
-                throw new RequestFailedException(ErrorCode.FAILED_PRECONDITION, "the backup of a sharded cluster also needs its slice files");
+            if (retained.checkpoints().stream()
+                    .anyMatch(checkpoint -> !checkpoint.files().isEmpty())) {
+                throw new RequestFailedException(
+                        ErrorCode.FAILED_PRECONDITION, "the backup of a sharded cluster also needs its slice files");
             }
         };
 
@@ -82,8 +84,14 @@ public final class OfflineBackup {
             LogReader log,
             @Nullable Archive archive,
             boolean omitsMissingHistory,
-            Map<Integer, Status> unitChangeResults, SliceSource slices) {
-        public Source(DataDirectory disk, LogReader log, @Nullable Archive archive, boolean omitsMissingHistory, Map<Integer, Status> unitChangeResults) {
+            Map<Integer, Status> unitChangeResults,
+            SliceSource slices) {
+        public Source(
+                DataDirectory disk,
+                LogReader log,
+                @Nullable Archive archive,
+                boolean omitsMissingHistory,
+                Map<Integer, Status> unitChangeResults) {
             this(disk, log, archive, omitsMissingHistory, unitChangeResults, SliceSource.NONE);
         }
 
@@ -99,10 +107,9 @@ public final class OfflineBackup {
     private final EventLoop loop;
     private final DataDirectory target;
     private final LogReader log;
-    
-/** Runs between the replay and the last checkpoint. */
-private final Consumer<StateMachine> finalStep;
 
+    /** Runs between the replay and the last checkpoint. */
+    private final Consumer<StateMachine> finalStep;
 
     private final CompletableFuture<Long> result = new CompletableFuture<>();
 
@@ -134,7 +141,8 @@ private final Consumer<StateMachine> finalStep;
             deletion = copyWithoutMissingHistory(source, target, progressListener, failure);
         }
         progressListener.accept("replaying the log up to index " + log.getLastIndex());
-        OfflineBackup backup = new OfflineBackup(platform, log, target, deletion.andThen(state -> copySlices(state, source.slices)));
+        OfflineBackup backup =
+                new OfflineBackup(platform, log, target, deletion.andThen(state -> copySlices(state, source.slices)));
         backup.loop.execute(() -> backup.loadState(hardState.voterIds().size() == 1 ? 1 : 2, source.unitChangeResults));
         return backup.result;
     }
@@ -142,7 +150,8 @@ private final Consumer<StateMachine> finalStep;
     private static void copySlices(StateMachine state, SliceSource slices) {
         ShardCatalog shards = state.findShardCatalog();
         if (shards != null) {
-            slices.copyFiles(SliceStatuses.listRetainedSlices(shards, state.getLog()), shards.getDurability()::forgetFile);
+            slices.copyFiles(
+                    SliceStatuses.listRetainedSlices(shards, state.getLog()), shards.getDurability()::forgetFile);
         }
     }
 

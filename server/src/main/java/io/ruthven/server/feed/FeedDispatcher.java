@@ -123,7 +123,8 @@ final class FeedDispatcher {
         }
         Function<FeedOffset, @Nullable FeedChunk> chunks = selectChunks(subscriber, current);
         if (subscriber.isWritable()) {
-            subscriber.sendPage(chunks,
+            subscriber.sendPage(
+                    chunks,
                     limits.getPageBytes(),
                     current,
                     nowNs,

@@ -27,7 +27,7 @@ final class Subscriber {
     private final boolean isLiveBook;
     private final DensityEstimate density;
     private final int sliceCount;
-private final long lastPosition;
+    private final long lastPosition;
     private final int[] slices;
     private final Executor connectionLoop;
     private final Responder responder;
@@ -50,7 +50,7 @@ private final long lastPosition;
         this.connectionLoop = connectionLoop;
         this.responder = responder;
         sliceCount = request.sliceCount();
-lastPosition = request.lastPosition();
+        lastPosition = request.lastPosition();
         slices = request.slices().stream()
                 .mapToInt(slice -> slice)
                 .sorted()
@@ -65,10 +65,10 @@ lastPosition = request.lastPosition();
     }
 
     long getLastPosition() {
-return lastPosition;
-}
+        return lastPosition;
+    }
 
-boolean isLiveBook() {
+    boolean isLiveBook() {
         return isLiveBook;
     }
 
@@ -121,11 +121,18 @@ boolean isLiveBook() {
     }
 
     /** Sends the chunks that continue the offset as one page, or else a heartbeat if one is due. */
-    void sendPage(Function<FeedOffset, @Nullable FeedChunk> chunksByStart, int maxBytes, FeedSource source, long nowNs, Runnable onWritable) {
+    void sendPage(
+            Function<FeedOffset, @Nullable FeedChunk> chunksByStart,
+            int maxBytes,
+            FeedSource source,
+            long nowNs,
+            Runnable onWritable) {
         List<FeedChunk> chunks = new ArrayList<>();
         int byteCount = 0;
         FeedEvent event = null;
-        for (FeedChunk chunk = chunksByStart.apply(offset); chunk != null && !isExceededBy(chunk); chunk = chunksByStart.apply(offset)) {
+        for (FeedChunk chunk = chunksByStart.apply(offset);
+                chunk != null && !isExceededBy(chunk);
+                chunk = chunksByStart.apply(offset)) {
             chunks.add(chunk);
             offset = chunk.end();
             density.addChunk(chunk);

@@ -53,7 +53,11 @@ public record BackupSummary(UUID clusterId, long position, int sliceCount, List<
                             EpochMicros.toInstant(source.lastTimestampMicros()),
                             source.fillCount())));
         }
-        return new BackupSummary(Objects.requireNonNull(state.getClusterId()), header.position(), state.isSharded() ? state.getSliceMap().getSliceCount() : 0, lastFills);
+        return new BackupSummary(
+                Objects.requireNonNull(state.getClusterId()),
+                header.position(),
+                state.isSharded() ? state.getSliceMap().getSliceCount() : 0,
+                lastFills);
     }
 
     private static void collectId(HistoryRecord record, Map<Long, List<FillId>> idsByPosition) {

@@ -32,8 +32,13 @@ import java.util.function.Consumer;
  * @param files what the backup's checkpoint has confirmed
  * @param progressListener receives a description of each step, on any thread
  */
-public record SliceBackup(DataDirectory directory, SortedMap<SliceFileName, SliceFile> files, Executor workers, Consumer<String> progressListener) {
-    public SliceBackup(DataDirectory directory, RetainedSlices retained, Executor workers, Consumer<String> progressListener) {
+public record SliceBackup(
+        DataDirectory directory,
+        SortedMap<SliceFileName, SliceFile> files,
+        Executor workers,
+        Consumer<String> progressListener) {
+    public SliceBackup(
+            DataDirectory directory, RetainedSlices retained, Executor workers, Consumer<String> progressListener) {
         this(directory, listFiles(retained), workers, progressListener);
     }
 
@@ -108,7 +113,9 @@ public record SliceBackup(DataDirectory directory, SortedMap<SliceFileName, Slic
     private static SortedMap<SliceFileName, SliceFile> listFiles(RetainedSlices retained) {
         SortedMap<SliceFileName, SliceFile> files = new TreeMap<>();
         for (SliceStatus.Checkpoint checkpoint : retained.checkpoints()) {
-            checkpoint.files().forEach(file -> files.put(new SliceFileName(checkpoint.watermark(), file.slice()), file));
+            checkpoint
+                    .files()
+                    .forEach(file -> files.put(new SliceFileName(checkpoint.watermark(), file.slice()), file));
         }
         return files;
     }
@@ -136,7 +143,8 @@ public record SliceBackup(DataDirectory directory, SortedMap<SliceFileName, Slic
     private void copyFile(SliceFileName name, DataDirectory source, DataDirectory target) {
         progressListener.accept("copying " + name);
         try (DataFile input = source.openFile(name.toString());
-                SealedFileReceiver receiver = new SealedFileReceiver(target, describeFile(name), name.getScratchName(), name.toString(), IoPacer.UNPACED)) {
+                SealedFileReceiver receiver = new SealedFileReceiver(
+                        target, describeFile(name), name.getScratchName(), name.toString(), IoPacer.UNPACED)) {
             receiver.copyFrom(input);
         }
     }

@@ -57,7 +57,8 @@ public final class SliceDownload {
      * still missing, so that the backup needs a later checkpoint.
      */
     public CompletableFuture<Boolean> downloadFiles() {
-        List<SliceFileName> missingNames = backup.files().keySet().stream().filter(name -> !hasFile(name)).toList();
+        List<SliceFileName> missingNames =
+                backup.files().keySet().stream().filter(name -> !hasFile(name)).toList();
         loop.execute(() -> {
             waitingNames.addAll(missingNames);
             extendDeadline();
@@ -76,21 +77,23 @@ public final class SliceDownload {
 
     /** Each round reads the map again, because copies may move. */
     private void startRound() {
-        var unused = client.getSliceStatus(0, 0).whenComplete((status, failure) -> loop.execute(() -> {
-            if (failure != null) {
-                result.completeExceptionally(failure);
-            } else if (failedNames.stream().anyMatch(name -> !isRetained(name, status))) {
-                result.complete(false);
-            } else {
-                waitingNames.addAll(failedNames);
-                failedNames.clear();
-                startDownloads(status.map());
-            }
-        }));
+        var unused = client.getSliceStatus(0, 0)
+                .whenComplete((status, failure) -> loop.execute(() -> {
+                    if (failure != null) {
+                        result.completeExceptionally(failure);
+                    } else if (failedNames.stream().anyMatch(name -> !isRetained(name, status))) {
+                        result.complete(false);
+                    } else {
+                        waitingNames.addAll(failedNames);
+                        failedNames.clear();
+                        startDownloads(status.map());
+                    }
+                }));
     }
 
     private static boolean isRetained(SliceFileName name, SliceStatus status) {
-        return status.checkpoints().stream().anyMatch(checkpoint -> checkpoint.getPosition() == name.position() && checkpoint.isRetained());
+        return status.checkpoints().stream()
+                .anyMatch(checkpoint -> checkpoint.getPosition() == name.position() && checkpoint.isRetained());
     }
 
     private void startDownloads(SliceMap map) {
@@ -104,8 +107,10 @@ public final class SliceDownload {
             result.complete(true);
         } else if (isTimedOut()) {
             SliceFileName name = failedNames.first();
-            result.completeExceptionally(new RequestFailedException(ErrorCode.UNAVAILABLE,
-                    "none of the shard servers " + map.getShardIds(name.slice()) + " supplied " + name + " within " + timeout.toMillis() + " ms"));
+            result.completeExceptionally(new RequestFailedException(
+                    ErrorCode.UNAVAILABLE,
+                    "none of the shard servers " + map.getShardIds(name.slice()) + " supplied " + name + " within "
+                            + timeout.toMillis() + " ms"));
         } else {
             loop.schedule(RETRY_DELAY_NS, this::startRound);
         }
@@ -114,7 +119,9 @@ public final class SliceDownload {
     private void downloadFile(SliceFileName name, Executor writer, SliceMap map) {
         backup.progressListener().accept("downloading " + name);
         SealedFileInfo file = backup.describeFile(name);
-        List<FileSource> sources = servers.listSources(map.getShardIds(name.slice()).stream().filter(client.getConfig()::hasAddress).toList());
+        List<FileSource> sources = servers.listSources(map.getShardIds(name.slice()).stream()
+                .filter(client.getConfig()::hasAddress)
+                .toList());
         Consumer<Boolean> onEnded = isPublished -> loop.execute(() -> {
             idleWriters.add(writer);
             if (isPublished) {
@@ -135,9 +142,14 @@ public final class SliceDownload {
                 result.completeExceptionally(e);
             }
         });
-        executor.execute(() -> new FileDownload(file,
-                        new SealedFileReceiver(backup.directory(), file, name.getScratchName(), file.name(), IoPacer.UNPACED),
-                        sources, StoreSettings.DEFAULT.chunkBytes(), executor, onEnded)
+        executor.execute(() -> new FileDownload(
+                        file,
+                        new SealedFileReceiver(
+                                backup.directory(), file, name.getScratchName(), file.name(), IoPacer.UNPACED),
+                        sources,
+                        StoreSettings.DEFAULT.chunkBytes(),
+                        executor,
+                        onEnded)
                 .requestChunks());
     }
 

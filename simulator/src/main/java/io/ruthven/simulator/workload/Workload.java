@@ -57,6 +57,7 @@ public final class Workload {
     private int nextLateAccountId = 1_000_000;
     private @Nullable EndOfDayOperator operator;
     private boolean running;
+    private boolean closesDates;
     private boolean drawsCutFormats;
     private boolean sendsIrregularAmendments;
 
@@ -66,6 +67,7 @@ public final class Workload {
         scheduler = cluster.getScheduler();
         random = cluster.getRandom();
         generator = new CommandGenerator(scheduler);
+        closesDates = !cluster.isSharded();
         if (cluster.isSharded()) {
             generator.enableOpeningBatches();
         }
@@ -279,9 +281,14 @@ public final class Workload {
                 : 0;
     }
 
+    /** Lets a sharded cluster close dates and so delete history. From then on, no fault may hit all disks of a slice. */
+    public void enableHistoryDeletion() {
+        closesDates = true;
+    }
+
     private void startAdministration(SimulatedClient client) {
         switch (random.nextInt(13)) {
-case 0, 1 -> generator.createMarks().forEach(client::submitCommand);
+            case 0, 1 -> generator.createMarks().forEach(client::submitCommand);
             case 2 -> client.submitCommand(random.nextInt(5) == 0 ? new SetRetention(1) : new Checkpoint());
             case 3, 4 -> drawCutPosition().ifPresent(position -> client.submitCommand(new ReleaseCut(position)));
             case 5 -> loadDatedMarksAcrossCheckpoint(client);
@@ -290,7 +297,10 @@ case 0, 1 -> generator.createMarks().forEach(client::submitCommand);
             case 8, 9 ->
                 client.createCutAt(
                         generator.createName("past"),
-                        Math.max(cluster.getFirstCutPosition(), random.nextLong(cluster.getModel().getPosition()) + 1), cluster.isSharded() || (drawsCutFormats && random.nextBoolean()));
+                        Math.max(
+                                cluster.getFirstCutPosition(),
+                                random.nextLong(cluster.getModel().getPosition()) + 1),
+                        cluster.isSharded() || (drawsCutFormats && random.nextBoolean()));
             default -> runEndOfDay(client);
         }
     }
@@ -320,7 +330,9 @@ case 0, 1 -> generator.createMarks().forEach(client::submitCommand);
         client.submitCommand(pin).thenAccept(result -> {
             if (result.isSuccess()) {
                 client.fetchCut(result.position());
-                client.submitCommand(new CloseDates(tradeDate, result.position(), ARCHIVE_CHECKSUM, true));
+                if (closesDates) {
+                    client.submitCommand(new CloseDates(tradeDate, result.position(), ARCHIVE_CHECKSUM, true));
+                }
             }
         });
     }

@@ -138,7 +138,9 @@ public final class Catalogs {
 
     /** Requires a sharded cluster. A checkpoint of the voters must follow at the same position. */
     public void addSliceCheckpoint(SliceRetention retention) {
-        Objects.requireNonNull(shards).getDurability().addCheckpoint(SliceCheckpoint.createEmpty(log, retention, captureSliceDigests()));
+        Objects.requireNonNull(shards)
+                .getDurability()
+                .addCheckpoint(SliceCheckpoint.createEmpty(log, retention, captureSliceDigests()));
     }
 
     private void awaitReports(ShardCatalog sharded, long position, @Nullable SliceDigests expected) {
@@ -155,7 +157,7 @@ public final class Catalogs {
     /** Confirms a sharded cut, whose root the history gets at the current position. */
     public void confirmCut(CutRoot root) {
         cuts.confirmRoot(root, log.getPosition());
-Objects.requireNonNull(shards).getDurability().keepRoot(root);
+        Objects.requireNonNull(shards).getDurability().keepRoot(root);
         removeObsoleteReports();
     }
 
@@ -204,9 +206,9 @@ Objects.requireNonNull(shards).getDurability().keepRoot(root);
         CutInfo cut = cuts.findCut(position);
         if (cut != null && cut.endOfDay() != null) {
             hasReleasedFile |= checkpoints.unpinCheckpoint(position);
-if (shards != null) {
-shards.getDurability().unpinCheckpoint(position);
-}
+            if (shards != null) {
+                shards.getDurability().unpinCheckpoint(position);
+            }
         }
         return cuts.releaseCut(position);
     }
@@ -215,9 +217,9 @@ shards.getDurability().unpinCheckpoint(position);
     public void limitTimestamps() {
         marks.limitTimestamps();
         checkpoints.limitTimestamps(log.getTimestampMicros());
-if (shards != null) {
-shards.getDurability().limitTimestamps(log.getTimestampMicros());
-}
+        if (shards != null) {
+            shards.getDurability().limitTimestamps(log.getTimestampMicros());
+        }
     }
 
     public void releaseExpiredCuts() {
@@ -241,7 +243,12 @@ shards.getDurability().limitTimestamps(log.getTimestampMicros());
         }
         deleteHistory(findExpiredPosition());
         removeObsoleteReports();
-        checkpoints.addCheckpoint(log, maxEpochDay, cuts, closedDates, position -> shards != null && shards.getDurability().canStartHistory(position));
+        checkpoints.addCheckpoint(
+                log,
+                maxEpochDay,
+                cuts,
+                closedDates,
+                position -> shards != null && shards.getDurability().canStartHistory(position));
         int evictableCount = cuts.estimateEvictableCount() + marks.getRecentCount();
         if (evictableCount >= Math.min(MAX_EVICTION_COUNT, MIN_EVICTION_COUNT + stored.getRecordCount() / 4)
                 || cuts.hasManyClosedDates(closedDates)) {

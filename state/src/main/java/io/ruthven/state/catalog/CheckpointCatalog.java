@@ -137,7 +137,8 @@ public final class CheckpointCatalog {
     }
 
     /** {@code hasSliceFiles} selects the checkpoints at which the history of a sharded cluster can start. */
-    void addCheckpoint(LogState log, int maxEpochDay, CutCatalog cuts, ClosedDates closedDates, LongPredicate hasSliceFiles) {
+    void addCheckpoint(
+            LogState log, int maxEpochDay, CutCatalog cuts, ClosedDates closedDates, LongPredicate hasSliceFiles) {
         long previousPosition = getBaseCheckpoint(log.getPosition());
         // A replay cannot repeat the upgrade to version 3 either.
         boolean followsUpgrade = log.getVersion3Position() > log.getActivationPosition()

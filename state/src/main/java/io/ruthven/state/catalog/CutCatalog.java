@@ -114,7 +114,9 @@ public final class CutCatalog {
 
     /** Returns {@link #getUnconfirmedCuts} without the past cuts, which are rebuilt apart from the live rows. */
     public List<CutInfo> listUnconfirmedNewCuts() {
-        return unconfirmedCuts.values().stream().filter(cut -> !isRecentPastCut(cut.position())).toList();
+        return unconfirmedCuts.values().stream()
+                .filter(cut -> !isRecentPastCut(cut.position()))
+                .toList();
     }
 
     /** Returns whether {@link #getUnconfirmedCuts} has the cut at {@code position}. */

@@ -18,16 +18,16 @@ public final class CutReports {
     private static final int REQUIRED_COPY_COUNT = 2;
 
     private final long position;
-    
+
     /** Confirmed from the start at a marker, and otherwise by the voters' reports. */
     private final PieceReports<SliceDigests> sliceDigests;
-
 
     private final PieceReports<HeaderHashes> header;
     private final List<PieceReports<SlicePiece>> slices;
 
     private CutReports(
-            long position, PieceReports<SliceDigests> sliceDigests,
+            long position,
+            PieceReports<SliceDigests> sliceDigests,
             PieceReports<HeaderHashes> header,
             List<PieceReports<SlicePiece>> slices) {
         this.position = position;
@@ -38,7 +38,10 @@ public final class CutReports {
 
     /** {@code digests} is null for a past cut. */
     static CutReports createEmpty(long position, int sliceCount, @Nullable SliceDigests digests) {
-        return new CutReports(position, new PieceReports<>(List.of(), digests), PieceReports.createEmpty(),
+        return new CutReports(
+                position,
+                new PieceReports<>(List.of(), digests),
+                PieceReports.createEmpty(),
                 Collections.nCopies(sliceCount, PieceReports.createEmpty()));
     }
 
@@ -57,8 +60,9 @@ public final class CutReports {
 
     public boolean hasExpectedDigests(SliceReport report) {
         SliceDigests expected = sliceDigests.confirmed();
-return expected != null && expected.matchesReport(
-                report.pieces(), SlicePiece::slice, SlicePiece::summary, report.changeDigest());
+        return expected != null
+                && expected.matchesReport(
+                        report.pieces(), SlicePiece::slice, SlicePiece::summary, report.changeDigest());
     }
 
     public boolean contradictsConfirmed(SlicePiece piece) {
@@ -75,8 +79,13 @@ return expected != null && expected.matchesReport(
                 header.withReport(report.replicaId(), HeaderHashes.of(report), requiredReportCount);
         PieceReports<SliceDigests> nextDigests = report.bucketDigests().isEmpty()
                 ? sliceDigests
-                : sliceDigests.withReport(report.replicaId(), SliceDigests.fromBuckets(report.bucketDigests(), slices.size()), requiredReportCount);
-        return next.equals(header) && nextDigests.equals(sliceDigests) ? null : new CutReports(position, nextDigests, next, slices);
+                : sliceDigests.withReport(
+                        report.replicaId(),
+                        SliceDigests.fromBuckets(report.bucketDigests(), slices.size()),
+                        requiredReportCount);
+        return next.equals(header) && nextDigests.equals(sliceDigests)
+                ? null
+                : new CutReports(position, nextDigests, next, slices);
     }
 
     /** Returns null if {@code report} adds nothing. */

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** The shard servers, their copies and their reports, and what the voters of a sharded cluster know of the rows. */
 public final class ShardCatalog {
     private final long startPosition;
-private SliceMap map;
+    private SliceMap map;
     private SliceDurability durability;
     private final RowCatalog rows;
     private final HighestKeys highestKeys = new HighestKeys();
@@ -32,11 +32,11 @@ private SliceMap map;
     private IdBitmap instrumentsWithRows = new IdBitmap();
 
     ShardCatalog(StartSharding start, long startPosition) {
-this(startPosition, new SliceMap(Collections.nCopies(start.sliceCount(), List.of())), new RowCatalog(start));
+        this(startPosition, new SliceMap(Collections.nCopies(start.sliceCount(), List.of())), new RowCatalog(start));
     }
 
     private ShardCatalog(long startPosition, SliceMap map, RowCatalog rows) {
-this.startPosition = startPosition;
+        this.startPosition = startPosition;
         this.map = map;
         durability = new SliceDurability(map.getSliceCount());
         this.rows = rows;
@@ -168,7 +168,7 @@ this.startPosition = startPosition;
 
     static ShardCatalog decode(ByteReader reader) {
         long startPosition = reader.readVarLong();
-SliceMap map = SliceMap.decode(reader);
+        SliceMap map = SliceMap.decode(reader);
         ShardCatalog catalog = new ShardCatalog(startPosition, map, RowCatalog.decode(reader, map.getSliceCount()));
         catalog.durability = SliceDurability.decode(reader, map.getSliceCount());
         catalog.highestKeys.decode(reader);

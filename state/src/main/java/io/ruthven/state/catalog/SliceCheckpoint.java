@@ -25,7 +25,13 @@ public final class SliceCheckpoint {
     /** That of the end-of-day cut at this position, which outlives the history. */
     private final @Nullable CutRoot root;
 
-    private SliceCheckpoint(long position, long timestampMicros, SliceRetention retention, SliceDigests sliceDigests, List<PieceReports<SliceFile>> files, @Nullable CutRoot root) {
+    private SliceCheckpoint(
+            long position,
+            long timestampMicros,
+            SliceRetention retention,
+            SliceDigests sliceDigests,
+            List<PieceReports<SliceFile>> files,
+            @Nullable CutRoot root) {
         this.position = position;
         this.timestampMicros = timestampMicros;
         this.retention = retention;
@@ -35,8 +41,13 @@ public final class SliceCheckpoint {
     }
 
     static SliceCheckpoint createEmpty(LogState log, SliceRetention retention, SliceDigests digests) {
-        return new SliceCheckpoint(log.getPosition(), log.getTimestampMicros(), retention, digests,
-                Collections.nCopies(digests.rowDigests().size(), PieceReports.createEmpty()), null);
+        return new SliceCheckpoint(
+                log.getPosition(),
+                log.getTimestampMicros(),
+                retention,
+                digests,
+                Collections.nCopies(digests.rowDigests().size(), PieceReports.createEmpty()),
+                null);
     }
 
     public long getPosition() {
@@ -68,10 +79,11 @@ public final class SliceCheckpoint {
     }
 
     int countConfirmedFiles() {
-return (int) files.stream().filter(reports -> reports.confirmed() != null).count();
-}
+        return (int)
+                files.stream().filter(reports -> reports.confirmed() != null).count();
+    }
 
-/** Returns the rows of the confirmed files. */
+    /** Returns the rows of the confirmed files. */
     public long countRows() {
         return files.stream()
                 .map(PieceReports::confirmed)
@@ -114,7 +126,8 @@ return (int) files.stream().filter(reports -> reports.confirmed() != null).count
     }
 
     SliceCheckpoint withMaxTimestamp(long maxMicros) {
-        return new SliceCheckpoint(position, Math.min(timestampMicros, maxMicros), retention, sliceDigests, files, root);
+        return new SliceCheckpoint(
+                position, Math.min(timestampMicros, maxMicros), retention, sliceDigests, files, root);
     }
 
     private SliceCheckpoint withFiles(List<PieceReports<SliceFile>> next) {
@@ -134,7 +147,10 @@ return (int) files.stream().filter(reports -> reports.confirmed() != null).count
     static SliceCheckpoint decode(ByteReader reader) {
         return new SliceCheckpoint(
                 reader.readVarLong(),
-                reader.readLong(), SliceRetention.decode(reader), SliceDigests.decode(reader),
-                reader.readList(input -> PieceReports.decode(input, SliceFile::decode)), reader.readBoolean() ? CutRoot.decode(reader) : null);
+                reader.readLong(),
+                SliceRetention.decode(reader),
+                SliceDigests.decode(reader),
+                reader.readList(input -> PieceReports.decode(input, SliceFile::decode)),
+                reader.readBoolean() ? CutRoot.decode(reader) : null);
     }
 }

@@ -25,7 +25,9 @@ public record SliceDigests(List<Long> rowDigests, List<Long> changeDigests) {
     static SliceDigests fromBuckets(List<Long> bucketDigests, int sliceCount) {
         long[] digests = bucketDigests.stream().mapToLong(digest -> digest).toArray();
         return new SliceDigests(
-                IntStream.range(0, sliceCount).mapToObj(slice -> RowDigest.sumBuckets(digests, slice, sliceCount)).toList(),
+                IntStream.range(0, sliceCount)
+                        .mapToObj(slice -> RowDigest.sumBuckets(digests, slice, sliceCount))
+                        .toList(),
                 List.of());
     }
 
@@ -34,7 +36,12 @@ public record SliceDigests(List<Long> rowDigests, List<Long> changeDigests) {
             List<T> entries, ToIntFunction<T> slice, Function<T, SliceSummary> summary, long changeDigest) {
         return entries.stream()
                         .allMatch(entry -> summary.apply(entry).rowDigest() == rowDigests.get(slice.applyAsInt(entry)))
-                && (changeDigests.isEmpty() || entries.stream().mapToInt(slice).mapToLong(changeDigests::get).sum() == changeDigest);
+                && (changeDigests.isEmpty()
+                        || entries.stream()
+                                        .mapToInt(slice)
+                                        .mapToLong(changeDigests::get)
+                                        .sum()
+                                == changeDigest);
     }
 
     void encode(ByteWriter writer) {

@@ -313,7 +313,8 @@ public final class SliceDurability {
     }
 
     private void removeDeletedCheckpoints() {
-        removeCheckpoints(checkpoint -> checkpoint.getPosition() < historyStart && checkpoint.getRetention() != SliceRetention.END_OF_DAY);
+        removeCheckpoints(checkpoint ->
+                checkpoint.getPosition() < historyStart && checkpoint.getRetention() != SliceRetention.END_OF_DAY);
     }
 
     private void removeCheckpoints(Predicate<SliceCheckpoint> filter) {

@@ -15,7 +15,7 @@ public final class SliceStatuses {
 
     private static final int MAX_PAST_CUT_COUNT = 8;
 
-private SliceStatuses() {}
+    private SliceStatuses() {}
 
     /** Does no I/O. {@code shardId} may be 0, which has no copies. */
     public static SliceStatus createStatus(
@@ -39,29 +39,44 @@ private SliceStatuses() {}
                         .map(slice -> durability.getCopyState(slice, shardId))
                         .toList(),
                 durability.getCheckpoints().stream()
-                        .map(checkpoint -> describeCheckpoint(log, checkpoint, slices)).toList(),
+                        .map(checkpoint -> describeCheckpoint(log, checkpoint, slices))
+                        .toList(),
                 cuts.getUnconfirmedCuts().stream()
                         .filter(cut -> cuts.isRecentPastCut(cut.position()))
                         .map(cut -> shards.findReports(cut.position()))
                         .filter(reports -> reports != null && reports.findConfirmedHeader() != null)
-                        .map(reports -> new SliceStatus.PastCut(reports.getPosition(), slices.stream().filter(slice -> !reports.isSliceConfirmed(slice)).toList()))
+                        .map(reports -> new SliceStatus.PastCut(
+                                reports.getPosition(),
+                                slices.stream()
+                                        .filter(slice -> !reports.isSliceConfirmed(slice))
+                                        .toList()))
                         .filter(cut -> !cut.slices().isEmpty())
                         .limit(MAX_PAST_CUT_COUNT)
                         .toList());
     }
 
     public static RetainedSlices listRetainedSlices(ShardCatalog shards, LogState log) {
-        List<Integer> slices = IntStream.range(0, shards.getMap().getSliceCount()).boxed().toList();
-        return new RetainedSlices(shards.getMap(), shards.getDurability().getHistoryStart(),
+        List<Integer> slices =
+                IntStream.range(0, shards.getMap().getSliceCount()).boxed().toList();
+        return new RetainedSlices(
+                shards.getMap(),
+                shards.getDurability().getHistoryStart(),
                 shards.getDurability().getCheckpoints().stream()
                         .filter(SliceCheckpoint::isRetained)
                         .map(checkpoint -> describeCheckpoint(log, checkpoint, slices))
                         .toList());
     }
 
-    private static SliceStatus.Checkpoint describeCheckpoint(LogState log, SliceCheckpoint checkpoint, List<Integer> slices) {
-        return new SliceStatus.Checkpoint(getWatermark(log, checkpoint.getPosition()), checkpoint.getRetention(), checkpoint.countConfirmedFiles(),
-                slices.stream().map(checkpoint::findConfirmedFile).filter(Objects::nonNull).toList());
+    private static SliceStatus.Checkpoint describeCheckpoint(
+            LogState log, SliceCheckpoint checkpoint, List<Integer> slices) {
+        return new SliceStatus.Checkpoint(
+                getWatermark(log, checkpoint.getPosition()),
+                checkpoint.getRetention(),
+                checkpoint.countConfirmedFiles(),
+                slices.stream()
+                        .map(checkpoint::findConfirmedFile)
+                        .filter(Objects::nonNull)
+                        .toList());
     }
 
     private static Watermark getWatermark(LogState log, long position) {

@@ -139,7 +139,8 @@ public final class InternalCommandProposer {
         List<Command> commands = new ArrayList<>(List.of(genesis));
         if (state.isSharded() && !genesis.clusterId().equals(state.getClusterId())) {
             // The genesis of a restored cluster empties the map. The restore has placed the files by the same function.
-            commands.addAll(RestoredPlacement.createCommands(topology.shards(), state.getSliceMap().getSliceCount()));
+            commands.addAll(RestoredPlacement.createCommands(
+                    topology.shards(), state.getSliceMap().getSliceCount()));
         }
         if (state.getClusterId() != null && version > state.getVersion()) {
             commands.add(new Checkpoint());

@@ -15,7 +15,8 @@ public final class RestoredPlacement {
     /** Returns the slices of each server that has any, by ID. */
     public static SortedMap<Integer, List<Integer>> placeCopies(List<ShardAddress> shards, int sliceCount) {
         SortedMap<Integer, List<Integer>> slicesByShardId = new TreeMap<>();
-        createCommands(shards, sliceCount).forEach(assignment -> slicesByShardId.put(assignment.shardId(), assignment.slices()));
+        createCommands(shards, sliceCount)
+                .forEach(assignment -> slicesByShardId.put(assignment.shardId(), assignment.slices()));
         return slicesByShardId;
     }
 

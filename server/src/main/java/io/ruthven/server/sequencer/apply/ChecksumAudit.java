@@ -52,9 +52,14 @@ public final class ChecksumAudit {
     }
 
     /** The caller compares {@code own} with the confirmed hashes, which may have to be read from the history. A past cut also logs {@code description} and {@code bucketDigests}. */
-public void reportHeader(HeaderReport own, DescribeCut description, long[] bucketDigests) {
+    public void reportHeader(HeaderReport own, DescribeCut description, long[] bucketDigests) {
         if (unconfirmedHeaders.add(own)) {
-            proposeWhileNeeded(() -> keepIfUnconfirmed(own), () -> applier.getState().getCuts().isRecentPastCut(own.position()) ? new Command[] {description, own.withBucketDigests(bucketDigests)} : new Command[] {own}, FIRST_RETRY_DELAY_NS);
+            proposeWhileNeeded(
+                    () -> keepIfUnconfirmed(own),
+                    () -> applier.getState().getCuts().isRecentPastCut(own.position())
+                            ? new Command[] {description, own.withBucketDigests(bucketDigests)}
+                            : new Command[] {own},
+                    FIRST_RETRY_DELAY_NS);
         }
     }
 

@@ -144,7 +144,7 @@ public record CutLookup(
 
     @Override
     public void reportHeader(HeaderReport report, RenderedCut cut) {
-audit.reportHeader(report, describeCut(cut.getHeader()), cut.getBucketDigests());
+        audit.reportHeader(report, describeCut(cut.getHeader()), cut.getBucketDigests());
     }
 
     @Override
