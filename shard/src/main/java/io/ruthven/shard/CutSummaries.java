@@ -4,10 +4,12 @@ import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.cut.CutSummary;
 import io.ruthven.protocol.feed.FeedEvent;
+import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.protocol.slice.SliceSummary;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Request.GetCutSummary;
+import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Responder;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Watermark;
@@ -15,16 +17,18 @@ import io.ruthven.rows.slice.Slice;
 import io.ruthven.shard.extension.EventTask;
 import io.ruthven.shard.extension.ShardContext;
 import io.ruthven.shard.extension.ShardExtension;
+import io.ruthven.shard.read.CopyVerifier;
 import java.util.Comparator;
 import java.util.NavigableMap;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
-/** Tells live books the summaries of this server's copies at the newest cuts. That needs no render. */
+/** Tells live books the summaries of this server's copies at the newest cuts, if they have the replicas' digests. That needs no render. */
 final class CutSummaries implements ShardExtension {
     private static final int KEPT_CUT_COUNT = 256;
     private static final long WAIT_TIMEOUT_NS = 5_000_000_000L;
@@ -35,12 +39,17 @@ final class CutSummaries implements ShardExtension {
         }
     }
 
+    /** The digests also cover accounts and rows of zeros, of which the voters' summaries say nothing. */
+    private record KeptSummary(Watermark watermark, SortedMap<Integer, SliceSummary> slices, SortedMap<Integer, Long> digests) {}
+
     private final ShardContext context;
-    private final NavigableMap<Long, CutSummary> summariesByPosition = new TreeMap<>();
+    private final CopyVerifier verifier;
+    private final NavigableMap<Long, KeptSummary> summariesByPosition = new TreeMap<>();
     private final Queue<WaitingRequest> waitingRequests =
             new PriorityQueue<>(Comparator.comparingLong(WaitingRequest::getPosition));
 
-    CutSummaries(ShardContext context) {
+    CutSummaries(ShardContext context, CopyVerifier verifier) {
+        this.verifier = verifier;
         this.context = context;
     }
 
@@ -50,15 +59,17 @@ final class CutSummaries implements ShardExtension {
             return null;
         }
         SortedMap<Integer, SliceSummary> summaries = new ConcurrentSkipListMap<>();
+        SortedMap<Integer, Long> digests = new ConcurrentSkipListMap<>();
         return new EventTask() {
             @Override
             public void visitCopy(int slice, Slice copy) {
                 summaries.put(slice, copy.getSummary());
+                digests.put(slice, copy.getDigest());
             }
 
             @Override
             public void finishEvent() {
-                summariesByPosition.put(watermark.position(), new CutSummary(watermark.term(), null, summaries));
+                summariesByPosition.put(watermark.position(), new KeptSummary(watermark, summaries, digests));
                 if (summariesByPosition.size() > KEPT_CUT_COUNT) {
                     summariesByPosition.pollFirstEntry();
                 }
@@ -97,7 +108,7 @@ final class CutSummaries implements ShardExtension {
     }
 
     private void answerRequest(WaitingRequest waiting) {
-        CutSummary all = summariesByPosition.get(waiting.getPosition());
+        KeptSummary all = summariesByPosition.get(waiting.getPosition());
         if (all == null) {
             waiting.responder.fail(
                     ErrorCode.UNAVAILABLE,
@@ -106,13 +117,27 @@ final class CutSummaries implements ShardExtension {
                             + waiting.getPosition());
             return;
         }
-        SortedMap<Integer, SliceSummary> selected = new TreeMap<>(all.slices()
-                .subMap(
-                        waiting.request.slices().first(),
-                        waiting.request.slices().last() + 1));
-        selected.keySet().removeIf(slice -> context.findRefusal(slice) != null);
+        SliceRange range = waiting.request.slices();
+        var unused = verifier.verifyCopies(all.watermark, all.digests.subMap(range.first(), range.last() + 1))
+                .whenComplete((verifiedSlices, error) -> {
+                    if (error == null) {
+                        sendSummary(all, verifiedSlices, waiting.responder);
+                    } else {
+                        waiting.responder.fail(
+                                ErrorCode.UNAVAILABLE,
+                                "shard server " + context.getRegistration().shardId() + " finds that "
+                                        + RequestFailedException.fromCause(error).getMessage());
+                    }
+                });
+    }
+
+    private void sendSummary(KeptSummary all, Set<Integer> slices, Responder responder) {
+        SortedMap<Integer, SliceSummary> selected = new TreeMap<>();
+        slices.stream()
+                .filter(slice -> context.findRefusal(slice) == null)
+                .forEach(slice -> selected.put(slice, all.slices.get(slice)));
         ByteWriter writer = new ByteWriter();
-        new CutSummary(all.term(), null, selected).encode(writer);
-        waiting.responder.respond(new Response.Data(writer.toByteArray()));
+        new CutSummary(all.watermark.term(), null, selected).encode(writer);
+        responder.respond(new Response.Data(writer.toByteArray()));
     }
 }

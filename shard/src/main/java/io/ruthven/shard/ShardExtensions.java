@@ -2,6 +2,7 @@ package io.ruthven.shard;
 
 import io.ruthven.shard.extension.ShardContext;
 import io.ruthven.shard.extension.ShardExtension;
+import io.ruthven.shard.read.CopyVerifier;
 import io.ruthven.shard.read.ShardReads;
 import io.ruthven.shard.watch.WatchReporter;
 import java.util.ArrayList;
@@ -14,8 +15,10 @@ final class ShardExtensions {
     /** A constructor may call only those methods of {@code context} that return constants. */
     static List<ShardExtension> createExtensions(ShardContext context) {
         List<ShardExtension> extensions = new ArrayList<>();
-        extensions.add(new CutSummaries(context));
-        extensions.add(new ShardReads(context));
+        CopyVerifier verifier = new CopyVerifier(context);
+        extensions.add(verifier);
+        extensions.add(new CutSummaries(context, verifier));
+        extensions.add(new ShardReads(context, verifier));
         extensions.add(new WatchReporter(context));
         return extensions;
     }

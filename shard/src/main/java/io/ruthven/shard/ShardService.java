@@ -26,6 +26,7 @@ import io.ruthven.shard.extension.ShardExtension;
 import io.ruthven.shard.file.SliceFiles;
 import io.ruthven.storage.file.DataDirectory;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
@@ -33,7 +34,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -143,6 +143,21 @@ final class ShardService implements ShardContext, CopyManager.Listener {
         return copies.findServedCopy(slice) == null
                 ? new Failure(ErrorCode.UNAVAILABLE, name + " is loading slice " + slice)
                 : null;
+    }
+
+    @Override
+    public List<Integer> listServedSlices() {
+        return copies.listRankedSlices().stream()
+                .filter(slice -> findRefusal(slice) == null)
+                .toList();
+    }
+
+    @Override
+    public void rejectCopy(int slice, long position, String cause) {
+        SliceCopies.Copy copy = copies.findServedCopy(slice);
+        if (copy != null && copy.basePosition <= position) {
+            diverged.addCopy(slice, position, cause);
+        }
     }
 
     @Override
@@ -256,9 +271,7 @@ final class ShardService implements ShardContext, CopyManager.Listener {
         if (feed != null && !feed.getFailureText().isEmpty()) {
             return new Failure(ErrorCode.UNAVAILABLE, name + " has no source of the feed: " + feed.getFailureText());
         }
-        Set<Integer> slices = copies.listRankedSlices().stream()
-                .filter(slice -> !isReplaying() && findRefusal(slice) == null)
-                .collect(Collectors.toSet());
+        Set<Integer> slices = isReplaying() ? Set.of() : new HashSet<>(listServedSlices());
         ByteWriter writer = new ByteWriter();
         new ServedCopies(slices, copies.countCopyBytes(), maxCopyBytes).encode(writer);
         return new Response.Data(writer.toByteArray());

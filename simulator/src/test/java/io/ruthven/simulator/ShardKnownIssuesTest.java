@@ -40,73 +40,15 @@ import org.junit.jupiter.api.Test;
 class ShardKnownIssuesTest {
     private static final int SLICE_COUNT = 2;
     private static final int INSTRUMENT_ID = 1;
-    private static final int HANDSHAKE_FRAME_COUNT = 2;
-
-    /** The feed interceptor alters only accounts with odd IDs. */
     private static final int ACCOUNT_ID = 1;
 
     private final Scenario scenario = new Scenario(3, SimulatedShardServer.createTopology(3, 3, SLICE_COUNT));
     private final SimulatedCluster cluster = scenario.cluster;
     private final List<SimulatedShardServer> servers = cluster.getShards();
-    private final RuthvenClient reader = scenario.client.getUncheckedClient();
     private final LocalDate tradeDate = scenario.workload.getGenerator().getTradeDate();
 
     ShardKnownIssuesTest() {
         new ShardOperator(cluster).awaitServingShards();
-    }
-
-    @Test
-    void accountReadShowsNoWrongQuantityOfOneCopy() {
-        servers.subList(1, 3).forEach(SimulatedShardServer::kill);
-        servers.get(0).getFeedInterceptor().setAlteration(Alteration.QUANTITY);
-        scenario.submitCommand(createFill("fill", INSTRUMENT_ID, 1));
-
-        List<PositionRow> rows =
-                cluster.awaitResult(reader.readPositions(ACCOUNT_ID)).value();
-
-        assertExpectedFailure(() -> assertThat(rows.get(0).quantity()).isEqualByComparingTo("1"), "2");
-    }
-
-    /** The digests of a marker come from the same source as the changes before it. */
-    @Test
-    void instrumentReadShowsNoWrongQuantityOfASourceWithMatchingDigests() {
-        servers.subList(1, 3).forEach(SimulatedShardServer::kill);
-        imitateWrongSource(servers.get(0), Alteration.QUANTITY_AND_DIGEST);
-        scenario.submitCommand(createFill("fill", INSTRUMENT_ID, 1));
-
-        List<PositionRow> rows = cluster.awaitResult(reader.readPositions(new Query.Rows("", INSTRUMENT_ID), 0))
-                .value();
-
-        assertExpectedFailure(() -> assertThat(rows.get(0).quantity()).isEqualByComparingTo("1"), "2");
-    }
-
-    @Test
-    void snapshotShowsNoWrongAccountOfTheSourceOfItsBookAndTwoCopies() {
-        SimulatedClient worker = cluster.startClient(ClientSettings.DEFAULT);
-        FrameInterceptor wrongSource = servers.get(0).getFeedInterceptor();
-        cluster.getNetwork()
-                .setHostInterceptor(
-                        worker.getHost(),
-                        (frame, socket) -> (isFeedPage(frame) ? wrongSource : FrameInterceptor.NONE)
-                                .interceptFrame(frame, socket));
-        Cut start = cluster.awaitResult(worker.createCut("start", SliceRange.ofAll(SLICE_COUNT)))
-                .orElseThrow();
-        LiveBook book = LiveBook.start(
-                worker.getUncheckedClient(),
-                start,
-                worker.getProcess().startWorkerPool("book", 2),
-                LiveBook.Listener.NONE,
-                cluster::awaitResult);
-        cluster.runFor(Duration.ofMillis(200));
-        servers.subList(0, 2).forEach(server -> imitateWrongSource(server, Alteration.ACCOUNT_NAME));
-        scenario.submitCommand(new PutAccount(new Account(ACCOUNT_ID, "renamed", "")));
-
-        BookSnapshot snapshot = cluster.awaitResult(book.createSnapshot("run"));
-
-        assertExpectedFailure(
-                () -> assertThat(snapshot.decodeAccounts().get(0).name()).isEqualTo("renamed"), "altered");
-        cluster.runUntil("the confirmation", () -> snapshot.getConfirmation().isDone());
-        assertThat(snapshot.getConfirmation()).isCompletedExceptionally();
     }
 
     @Test
@@ -140,19 +82,6 @@ class ShardKnownIssuesTest {
 
         assertExpectedFailure(() -> assertThat(second.isDone()).isTrue(), "false");
         assertThat(cluster.awaitResult(second)).matches(Result::isSuccess);
-    }
-
-    /** Gives {@code server} the feed of a replica whose change digests agree with its wrong changes. */
-    private static void imitateWrongSource(SimulatedShardServer server, Alteration alteration) {
-        server.getFeedInterceptor().dropChangeChecks();
-        server.getFeedInterceptor().setAlteration(alteration);
-    }
-
-    private static boolean isFeedPage(SentFrame frame) {
-        return frame.index() >= HANDSHAKE_FRAME_COUNT
-                && frame.senderThread().startsWith("bulk")
-                && Frame.decode(frame.bytes(), 0, frame.bytes().length).message() instanceof Response.Answer answer
-                && !answer.isLast();
     }
 
     private Fill createFill(String id, int instrumentId, long quantity) {

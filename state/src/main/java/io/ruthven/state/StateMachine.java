@@ -20,6 +20,7 @@ import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.command.WatchCommand;
 import io.ruthven.protocol.cut.CutRoot;
+import io.ruthven.protocol.feed.FeedEvent;
 import io.ruthven.protocol.slice.SliceMap;
 import io.ruthven.rows.cut.CutSource;
 import io.ruthven.rows.position.PositionStore;
@@ -78,6 +79,7 @@ public final class StateMachine {
     private final ShardRules shardRules;
     private final WatchRules watchRules;
     private final CutRootFinder cutRoots;
+    private final RecentDigests recentDigests;
     private final FillHistory history;
     private final BatchParser parser = new BatchParser();
     private final FillResolver resolver;
@@ -98,6 +100,7 @@ public final class StateMachine {
         this.state = state;
         this.catalogs = state.getCatalogs();
         this.log = catalogs.getLog();
+        recentDigests = new RecentDigests(catalogs);
         this.shardRules = new ShardRules(state, requiredReportCount);
         this.adminCommands = new AdminCommandHandler(state, shardRules, requiredReportCount);
         this.watchRules = new WatchRules(state);
@@ -146,6 +149,7 @@ public final class StateMachine {
 
     /** Sets the term and the leader's time for the commands that follow. */
     public void beginEntry(long term, long timestampMicros) {
+        recentDigests.recordEntryEnd();
         watchRules.beginEntry(term);
         log.beginEntry(term, timestampMicros);
     }
@@ -274,6 +278,10 @@ public final class StateMachine {
     /** Returns a copy, made in constant time, that any thread may read. */
     public LogState getLog() {
         return log.copy();
+    }
+
+    public RecentDigests getRecentDigests() {
+        return recentDigests;
     }
 
     /** Returns the position of the last feed marker that this instance has applied, or 0. */
@@ -520,6 +528,9 @@ public final class StateMachine {
     }
 
     private void notifyListener(Command command) {
+        if (FeedEvent.isEventType(command.getType())) {
+            recentDigests.recordEvent();
+        }
         if (command instanceof Genesis) {
             listener.onVersionActivated(log.getVersion());
         }

@@ -9,8 +9,6 @@ import io.ruthven.protocol.command.RowValues;
 import io.ruthven.protocol.command.WatchCommand;
 import io.ruthven.protocol.command.WatchRows;
 import io.ruthven.protocol.command.WatchTarget;
-import io.ruthven.protocol.feed.ChangeDigests;
-import io.ruthven.protocol.slice.RowDigest;
 import io.ruthven.state.booking.ReadPredictor;
 import io.ruthven.state.booking.context.MissingRowException;
 import io.ruthven.state.booking.context.RemoteRows;
@@ -24,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -136,14 +133,10 @@ public final class WatchRules {
     }
 
     private long[] computeSliceDigests() {
-        long[] rowDigests = state.getCatalogs().getDigests().toArray();
-        ChangeDigests changeDigests =
-                Objects.requireNonNull(state.getCatalogs().findShards()).getChangeDigests();
-        int sliceCount = getCatalog().getSliceCount();
-        return IntStream.range(0, sliceCount)
-                .mapToLong(slice -> RowDigest.sumBuckets(rowDigests, slice, sliceCount)
-                        + changeDigests.getSliceDigest(slice, sliceCount))
-                .toArray();
+        long[] digests = new long[getCatalog().getSliceCount()];
+        RecentDigests.computeDigests(
+                state.getCatalogs(), Objects.requireNonNull(state.getCatalogs().findShards()), digests);
+        return digests;
     }
 
     private void skipCommand(PreparedBatch batch, int index) {

@@ -32,7 +32,7 @@ public final class ClusterReader {
 
     public ClusterReader(ReadContext context) {
         this.context = context;
-        links = new ServerLinks(context);
+        links = new ServerLinks(context.platform().getClock(), context.loop(), context.connector());
         copyMap = new CopyMap(context);
     }
 

@@ -1,18 +1,21 @@
 package io.ruthven.client.read;
 
+import io.ruthven.client.transport.BulkConnector;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.wire.CheckedAnswers;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
+import io.ruthven.runtime.Clock;
+import io.ruthven.runtime.EventLoop;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One connection to each server that reads have used, and which of those servers to avoid. */
-final class ServerLinks {
+/** Internal: one connection to each server that reads have used, and which of those servers to avoid. */
+public final class ServerLinks {
     private static final long AVOIDANCE_NS = 2_000_000_000;
 
     private static final class Link {
@@ -27,33 +30,38 @@ final class ServerLinks {
         }
     }
 
-    private final ReadContext context;
+    private final Clock clock;
+    private final EventLoop loop;
+    private final BulkConnector connector;
     private final Map<Integer, Link> links = new TreeMap<>();
     private boolean isClosed;
 
-    ServerLinks(ReadContext context) {
-        this.context = context;
+    /** Only {@code loop} may call the methods. */
+    public ServerLinks(Clock clock, EventLoop loop, BulkConnector connector) {
+        this.clock = clock;
+        this.loop = loop;
+        this.connector = connector;
     }
 
     /** Returns whether a request to the server is overdue, or has failed recently. */
-    boolean isAvoided(int serverId) {
+    public boolean isAvoided(int serverId) {
         Link link = links.get(serverId);
-        return link != null && (link.overdueCount > 0 || context.getNowNs() - link.avoidedUntilNs < 0);
+        return link != null && (link.overdueCount > 0 || clock.getMonotonicNs() - link.avoidedUntilNs < 0);
     }
 
     /** Passes the whole answer or a failure to {@code consumer}, also after it has run {@code onTimeout}. */
-    void sendRead(int serverId, Request.Read read, long timeoutNs, Runnable onTimeout, Consumer<Response> consumer) {
+    public void sendRead(int serverId, Request.Read read, long timeoutNs, Runnable onTimeout, Consumer<Response> consumer) {
         if (isClosed) {
             consumer.accept(new Response.Failure(ErrorCode.UNAVAILABLE, "the client is closed"));
             return;
         }
-        Link link = links.computeIfAbsent(serverId, id -> new Link(context.getNowNs()));
+        Link link = links.computeIfAbsent(serverId, id -> new Link(clock.getMonotonicNs()));
         if (link.connection == null || link.connection.isClosed()) {
-            link.connection = context.connector().connect(context.loop(), serverId);
+            link.connection = connector.connect(loop, serverId);
         }
         Call call = new Call(link, onTimeout, consumer);
         link.connection.send(read, call::onResponse);
-        context.loop().schedule(timeoutNs, call::onTimeout);
+        loop.schedule(timeoutNs, call::onTimeout);
     }
 
     void close() {
@@ -106,7 +114,7 @@ final class ServerLinks {
             fragments = null;
             link.overdueCount -= isOverdue ? 1 : 0;
             if (isOverdue || (response instanceof Response.Failure failure && failure.code() != ErrorCode.NOT_FOUND)) {
-                link.avoidedUntilNs = context.getNowNs() + AVOIDANCE_NS;
+                link.avoidedUntilNs = clock.getMonotonicNs() + AVOIDANCE_NS;
             }
             consumer.accept(response);
         }

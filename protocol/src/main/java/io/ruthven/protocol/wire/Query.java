@@ -283,6 +283,16 @@ public sealed interface Query {
         }
     }
 
+    /** The digest of each of {@code slices} at a recent {@code position}, or an empty list if the replica has not kept them. */
+    record SliceDigests(long position, List<Integer> slices) implements Query {
+        private static final int TYPE = 40;
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeByte(TYPE).writeVarLong(position).writeList(slices, (slice, output) -> output.writeByte(slice));
+        }
+    }
+
     /** The encoded {@link io.ruthven.protocol.slice.SliceMap}: which shard servers hold each slice. */
     record SliceMap() implements Query {
         private static final int TYPE = 16;
@@ -374,6 +384,8 @@ public sealed interface Query {
             case ReadPages.TYPE -> ReadPages.decodeFields(reader);
             case Empty.TYPE -> new Empty();
             case SliceStatus.TYPE -> new SliceStatus(reader.readUnsignedByte(), reader.readVarLong());
+            case SliceDigests.TYPE ->
+                new SliceDigests(reader.readVarLong(), reader.readList(ByteReader::readUnsignedByte));
             case SliceMap.TYPE -> new SliceMap();
             case Table.TYPE -> reader.readEnum(Table.values());
             case Fill.TYPE -> new Fill(reader.readBytes());

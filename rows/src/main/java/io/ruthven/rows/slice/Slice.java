@@ -127,9 +127,9 @@ public final class Slice implements ChangeSink {
                         summary.membershipDigest(), accounts.mergeChanges().getAccountDigest()));
     }
 
-    /** Does {@link SliceSnapshot#getChangeDigest} without a snapshot. */
-    public long getChangeDigest() {
-        return changeDigests == null ? 0 : changeDigests.getSliceDigest(0, 1);
+    /** Returns the sum of the row digest and the change digest, modulo 2^64. The voters compute the same from their rules. */
+    public long getDigest() {
+        return rows.getSummary().rowDigest() + (changeDigests == null ? 0 : changeDigests.getSliceDigest(0, 1));
     }
 
     /** Returns the approximate memory of the current rows and accounts, without what only snapshots hold. */

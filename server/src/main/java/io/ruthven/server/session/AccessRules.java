@@ -113,6 +113,7 @@ public final class AccessRules {
         return query instanceof Query.Empty
                 || query instanceof Query.SliceMap
                 || query instanceof Query.SliceStatus
+                || query instanceof Query.SliceDigests
                 || query instanceof Query.Cuts;
     }
 

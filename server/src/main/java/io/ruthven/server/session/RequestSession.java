@@ -141,7 +141,9 @@ public abstract class RequestSession implements ConnectionHandler {
         if (request instanceof Request.Read read && read.query() instanceof Query.Positions positions) {
             return positions.instrumentId() == 0 ? ACCOUNT_READ_COST : SMALL_REQUEST_COST;
         }
-        return LARGE_REQUEST_COST;
+        return request instanceof Request.Read read && read.query() instanceof Query.SliceDigests
+                ? ACCOUNT_READ_COST
+                : LARGE_REQUEST_COST;
     }
 
     private void onResponse(long requestId, int cost, Response response, Runnable onCopied) {

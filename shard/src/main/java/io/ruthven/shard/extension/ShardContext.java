@@ -7,6 +7,7 @@ import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.rows.slice.Slice;
 import io.ruthven.server.settings.ShardSettings;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,12 @@ public interface ShardContext {
     /** Returns why this server does not serve {@code slice} now, or null if it does. The assignment can change. */
     @Nullable
     Failure findRefusal(int slice);
+
+    /** Returns the slices without a refusal. */
+    List<Integer> listServedSlices();
+
+    /** Stops serving and reloads the copy of {@code slice} that was wrong at {@code position}, unless it has been replaced since. */
+    void rejectCopy(int slice, long position, String cause);
 
     /**
      * Runs {@code reader} on the row thread of {@code slice}, with the copy and its watermark, once that is at least

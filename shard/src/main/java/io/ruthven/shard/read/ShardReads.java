@@ -16,10 +16,10 @@ public final class ShardReads implements ShardExtension {
     private final AccountReads accountReads;
     private final MarkedReads markedReads;
 
-    public ShardReads(ShardContext context) {
+    public ShardReads(ShardContext context, CopyVerifier verifier) {
         String serverName = "shard server " + context.getRegistration().shardId();
-        accountReads = new AccountReads(context, serverName);
-        markedReads = new MarkedReads(context, serverName);
+        accountReads = new AccountReads(context, verifier, serverName);
+        markedReads = new MarkedReads(context, verifier, serverName);
     }
 
     @Override

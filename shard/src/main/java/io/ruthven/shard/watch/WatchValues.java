@@ -65,7 +65,7 @@ final class WatchValues {
         scope.targets().stream()
                 .filter(target -> target.overlapsSlice(slice, sliceCount))
                 .forEach(target -> readTarget(target, copy, values));
-        values.digest = copy.getSummary().rowDigest() + copy.getChangeDigest();
+        values.digest = copy.getDigest();
         values.snapshot = values.scannedTargets.isEmpty() ? null : copy.takeSnapshot();
         valuesBySlice.put(slice, values);
     }

@@ -19,7 +19,6 @@ import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.ReferenceFilter;
 import io.ruthven.protocol.wire.RequestFailedException;
-import io.ruthven.simulator.cluster.FeedInterceptor.Alteration;
 import io.ruthven.simulator.model.ReferenceModel;
 import io.ruthven.simulator.model.Row;
 import io.ruthven.simulator.platform.FrameInterceptor.SentFrame;
@@ -88,27 +87,17 @@ final class AnswerChecker {
 
     void checkRead(int accountId, int instrumentId, long minPosition, Versioned<List<PositionRow>> answer) {
         checkPosition(minPosition, answer);
-        if (selectReliableAccounts(ShardCounter.CHANGE_ALTERED).test(accountId)) {
-            checkSelectedRows(id -> id == accountId, instrumentId, answer.position(), answer.value());
-            trace.countEvent(Counter.READ_VERIFIED);
-        }
+        checkSelectedRows(id -> id == accountId, instrumentId, answer.position(), answer.value());
+        trace.countEvent(Counter.READ_VERIFIED);
     }
 
-    /** A copy compares its digests at the read's marker, so only a forged marker may cause a wrong row. */
     void checkRowScan(Query.Rows query, long minPosition, Versioned<List<PositionRow>> answer) {
         checkPosition(minPosition, answer);
-        IntPredicate isReliable = selectReliableAccounts(Alteration.QUANTITY_AND_DIGEST);
         Set<Integer> accountIds = model.getAccountsAt(answer.position()).values().stream()
                 .filter(account -> query.desk().isEmpty() || account.desk().equals(query.desk()))
                 .map(Account::id)
                 .collect(Collectors.toSet());
-        checkSelectedRows(
-                isReliable.and(accountIds::contains),
-                query.instrumentId(),
-                answer.position(),
-                answer.value().stream()
-                        .filter(row -> isReliable.test(row.accountId()))
-                        .toList());
+        checkSelectedRows(accountIds::contains, query.instrumentId(), answer.position(), answer.value());
         trace.countEvent(Counter.ROW_SCAN_VERIFIED);
     }
 
@@ -131,24 +120,12 @@ final class AnswerChecker {
 
     void checkLookup(ReferenceFilter filter, long minPosition, Versioned<List<Account>> answer) {
         checkPosition(minPosition, answer);
-        IntPredicate isReliable = selectReliableAccounts(Alteration.ACCOUNT_NAME);
         Set<Integer> ids = filter
                 .selectAccounts(model.getAccountsAt(answer.position()).values())
                 .stream()
                 .map(Account::id)
                 .collect(Collectors.toSet());
-        checkAccounts(
-                answer.position(),
-                isReliable.and(ids::contains),
-                answer.value().stream()
-                        .filter(account -> isReliable.test(account.id()))
-                        .toList());
-    }
-
-    /** Selects all accounts until {@code undetectedEvent} has occurred, and then those that no alteration affects. */
-    private IntPredicate selectReliableAccounts(Enum<?> undetectedEvent) {
-        boolean hasOccurred = trace.getCounts().getOrDefault(undetectedEvent.name(), 0L) > 0;
-        return accountId -> !hasOccurred || !FeedInterceptor.mayAlterAccount(accountId);
+        checkAccounts(answer.position(), ids::contains, answer.value());
     }
 
     void checkAccountList(long minPosition, Versioned<List<Account>> answer) {

@@ -56,10 +56,6 @@ public final class FeedInterceptor implements FrameInterceptor {
         this.trace = trace;
     }
 
-    static boolean mayAlterAccount(int accountId) {
-        return accountId % 2 != 0;
-    }
-
     /** Null ends the alteration. */
     public void setAlteration(@Nullable Alteration alteration) {
         this.alteration = alteration;
@@ -96,12 +92,17 @@ public final class FeedInterceptor implements FrameInterceptor {
             socket.accept(bytes);
             return;
         }
+        Frame original = Frame.decode(bytes, 0, bytes.length);
+        Answer answer = (Answer) original.message();
+        if (answer.isLast()) {
+            // A feed has no last answer.
+            socket.accept(bytes);
+            return;
+        }
         if (alteration == null && frame.index() == HANDSHAKE_FRAME_COUNT) {
             // A new subscription, such as that of a reloaded copy, gets the true digests.
             Arrays.fill(digestErrors, 0);
         }
-        Frame original = Frame.decode(bytes, 0, bytes.length);
-        Answer answer = (Answer) original.message();
         ByteWriter writer = new ByteWriter();
         alterPage(FeedPage.decode(new ByteReader(answer.fragment()))).encode(writer);
         new Frame(original.requestId(), new Answer(answer.watermark(), answer.isLast(), writer.toByteArray()))
@@ -125,7 +126,7 @@ public final class FeedInterceptor implements FrameInterceptor {
     }
 
     private boolean tryAlter(int accountId, Alteration candidate) {
-        if (alteration != candidate || !mayAlterAccount(accountId)) {
+        if (alteration != candidate || accountId % 2 == 0) {
             return false;
         }
         hasAltered = true;

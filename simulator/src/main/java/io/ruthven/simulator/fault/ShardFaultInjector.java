@@ -182,9 +182,13 @@ public final class ShardFaultInjector {
 
     private void alterFeed(long durationNs) {
         Alteration alteration = scheduler.drawElement(List.of(Alteration.values()));
+        boolean hasMatchingChecks = random.nextBoolean();
         for (SimulatedShardServer server : cluster.getShards()) {
             if (random.nextInt(4) > 0) {
                 server.getFeedInterceptor().setAlteration(alteration);
+                if (hasMatchingChecks) {
+                    server.getFeedInterceptor().dropChangeChecks();
+                }
                 undos.scheduleUndo(durationNs, () -> server.getFeedInterceptor().setAlteration(null));
             }
         }

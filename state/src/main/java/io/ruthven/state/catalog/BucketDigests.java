@@ -32,7 +32,7 @@ public final class BucketDigests {
         return digests.clone();
     }
 
-    long getSliceDigest(int slice, int sliceCount) {
+    public long getSliceDigest(int slice, int sliceCount) {
         return RowDigest.sumBuckets(digests, slice, sliceCount);
     }
 

@@ -15,6 +15,7 @@ import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.command.SummaryAppendix;
 import io.ruthven.protocol.cut.AttributeName;
 import io.ruthven.protocol.cut.RowBatch;
+import io.ruthven.protocol.wire.CheckedAnswers;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.protocol.wire.Query;
@@ -152,6 +153,12 @@ public final class QueryService {
                                         request.probedPosition())::encode)
                         .accept(channel);
             }
+        } else if (query instanceof Query.SliceDigests request) {
+            ByteWriter answer = new ByteWriter();
+            answer.writeList(
+                    applier.getState().getRecentDigests().findDigests(request.position(), request.slices()),
+                    (digest, output) -> output.writeLong(digest));
+            responder.respond(CheckedAnswers.createAnswer(applier.getWatermark(), answer));
         } else if (query instanceof Query.SliceMap) {
             createValueSender(applier.getState().getSliceMap()::encode).accept(channel);
         } else if (query instanceof Query.Positions positions) {
