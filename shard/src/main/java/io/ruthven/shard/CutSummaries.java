@@ -40,7 +40,8 @@ final class CutSummaries implements ShardExtension {
     }
 
     /** The digests also cover accounts and rows of zeros, of which the voters' summaries say nothing. */
-    private record KeptSummary(Watermark watermark, SortedMap<Integer, SliceSummary> slices, SortedMap<Integer, Long> digests) {}
+    private record KeptSummary(
+            Watermark watermark, SortedMap<Integer, SliceSummary> slices, SortedMap<Integer, Long> digests) {}
 
     private final ShardContext context;
     private final CopyVerifier verifier;
@@ -126,7 +127,8 @@ final class CutSummaries implements ShardExtension {
                         waiting.responder.fail(
                                 ErrorCode.UNAVAILABLE,
                                 "shard server " + context.getRegistration().shardId() + " finds that "
-                                        + RequestFailedException.fromCause(error).getMessage());
+                                        + RequestFailedException.fromCause(error)
+                                                .getMessage());
                     }
                 });
     }

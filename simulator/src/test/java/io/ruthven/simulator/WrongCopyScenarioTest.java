@@ -1,10 +1,8 @@
 package io.ruthven.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.client.ClientSettings;
-import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.changes.LiveBook;
 import io.ruthven.client.snapshot.BookSnapshot;
 import io.ruthven.protocol.ByteReader;
@@ -12,14 +10,11 @@ import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
-import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.PutAccount;
-import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.protocol.wire.CheckedAnswers;
 import io.ruthven.protocol.wire.Frame;
-import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.simulator.cluster.FeedInterceptor.Alteration;
@@ -34,9 +29,6 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -67,7 +59,8 @@ class WrongCopyScenarioTest {
     void accountReadIsRight(Alteration alteration) {
         alterOnlyCopy(alteration);
 
-        assertThat(cluster.awaitResult(scenario.client.readPositions(ACCOUNT_ID, 0, 0))).isPresent();
+        assertThat(cluster.awaitResult(scenario.client.readPositions(ACCOUNT_ID, 0, 0)))
+                .isPresent();
     }
 
     /** The digests of a marker come from the same source as the changes before it. */
@@ -76,7 +69,8 @@ class WrongCopyScenarioTest {
     void readOfAllRowsWithNamesIsRight(Alteration alteration) {
         alterOnlyCopy(alteration);
 
-        assertThat(cluster.awaitResult(scenario.client.streamRows(new Query.Rows("", 0)))).isPresent();
+        assertThat(cluster.awaitResult(scenario.client.streamRows(new Query.Rows("", 0))))
+                .isPresent();
     }
 
     @Test
@@ -95,23 +89,30 @@ class WrongCopyScenarioTest {
     void readsContinueWhileOneReplicaStatesWrongDigests(int replicaIndex) {
         String wrongHost = cluster.getReplicas().get(replicaIndex).getHost();
         servers.forEach(server -> cluster.getNetwork()
-                .setHostInterceptor(server.getHost(), (frame, socket) -> socket.accept(
-                        frame.senderHost().equals(wrongHost) ? invertDigests(frame) : frame.bytes())));
+                .setHostInterceptor(
+                        server.getHost(),
+                        (frame, socket) -> socket.accept(
+                                frame.senderHost().equals(wrongHost) ? invertDigests(frame) : frame.bytes())));
         scenario.submitCommand(createFill("fill", INSTRUMENT_ID, 1));
 
-        assertThat(cluster.awaitResult(scenario.client.readPositions(ACCOUNT_ID, 0, 0))).isPresent();
-        assertThat(cluster.awaitResult(scenario.client.streamRows(new Query.Rows("", 0)))).isPresent();
-        assertThat(forgedAnswerCount > 0).isEqualTo(cluster.getReplicas().get(replicaIndex).getLeaderTerm() == 0);
+        assertThat(cluster.awaitResult(scenario.client.readPositions(ACCOUNT_ID, 0, 0)))
+                .isPresent();
+        assertThat(cluster.awaitResult(scenario.client.streamRows(new Query.Rows("", 0))))
+                .isPresent();
+        assertThat(forgedAnswerCount > 0)
+                .isEqualTo(cluster.getReplicas().get(replicaIndex).getLeaderTerm() == 0);
     }
 
     @Test
     void idleCopiesAnswerWithoutReplicas() {
-        assertThat(cluster.awaitResult(scenario.client.readPositions(ACCOUNT_ID, 0, 0))).isPresent();
+        assertThat(cluster.awaitResult(scenario.client.readPositions(ACCOUNT_ID, 0, 0)))
+                .isPresent();
         scenario.submitCommand(createFill("fill", INSTRUMENT_ID, 1));
         cluster.runFor(Duration.ofMillis(300));
         cluster.getReplicas().forEach(SimulatedReplica::kill);
 
-        assertThat(cluster.awaitResult(scenario.client.readPositions(ACCOUNT_ID, 0, 0))).isPresent();
+        assertThat(cluster.awaitResult(scenario.client.readPositions(ACCOUNT_ID, 0, 0)))
+                .isPresent();
     }
 
     @Test

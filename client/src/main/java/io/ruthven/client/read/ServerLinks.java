@@ -50,7 +50,8 @@ public final class ServerLinks {
     }
 
     /** Passes the whole answer or a failure to {@code consumer}, also after it has run {@code onTimeout}. */
-    public void sendRead(int serverId, Request.Read read, long timeoutNs, Runnable onTimeout, Consumer<Response> consumer) {
+    public void sendRead(
+            int serverId, Request.Read read, long timeoutNs, Runnable onTimeout, Consumer<Response> consumer) {
         if (isClosed) {
             consumer.accept(new Response.Failure(ErrorCode.UNAVAILABLE, "the client is closed"));
             return;

@@ -52,14 +52,15 @@ final class DigestPoll {
                 new ReadBarrier(watermark, false), new Query.SliceDigests(watermark.position(), slices));
         List<Integer> voterIds = client.getConfig().getReplicaIds();
         quorum = Math.min(QUORUM, voterIds.size());
-        unaskedIds = new ArrayDeque<>(
-                Stream.concat(voterIds.stream(), client.getConfig().getLearners().stream().map(LearnerAddress::getId))
-                        .distinct()
-                        .sorted(Comparator.comparing(links::isAvoided)
-                                .thenComparing(client::isSlow)
-                                .thenComparing(id -> !voterIds.contains(id))
-                                .thenComparing(id -> id == client.getLeaderId()))
-                        .toList());
+        unaskedIds = new ArrayDeque<>(Stream.concat(
+                        voterIds.stream(),
+                        client.getConfig().getLearners().stream().map(LearnerAddress::getId))
+                .distinct()
+                .sorted(Comparator.comparing(links::isAvoided)
+                        .thenComparing(client::isSlow)
+                        .thenComparing(id -> !voterIds.contains(id))
+                        .thenComparing(id -> id == client.getLeaderId()))
+                .toList());
     }
 
     /**
@@ -84,7 +85,11 @@ final class DigestPoll {
             pendingCount++;
             outcomes.put(replicaId, "no answer");
             links.sendRead(
-                    replicaId, request, HEDGE_DELAY_NS, this::askNextReplica, response -> acceptResponse(replicaId, response));
+                    replicaId,
+                    request,
+                    HEDGE_DELAY_NS,
+                    this::askNextReplica,
+                    response -> acceptResponse(replicaId, response));
         }
     }
 

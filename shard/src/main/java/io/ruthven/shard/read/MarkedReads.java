@@ -87,8 +87,12 @@ final class MarkedReads {
             @Override
             public void finishEvent() {
                 CompletableFuture<Set<Integer>> verified = verifier.verifyCopies(watermark, digestsBySlice);
-                verifications.put(key, verified.whenComplete((slices, error) -> addRead(key, watermark, sources, error == null ? slices : Set.of())));
-                var unused = verified.whenComplete((slices, error) -> context.getClient().getLoop().execute(() -> verifications.remove(key)));
+                verifications.put(
+                        key,
+                        verified.whenComplete((slices, error) ->
+                                addRead(key, watermark, sources, error == null ? slices : Set.of())));
+                var unused = verified.whenComplete(
+                        (slices, error) -> context.getClient().getLoop().execute(() -> verifications.remove(key)));
             }
         };
     }
@@ -109,7 +113,8 @@ final class MarkedReads {
                     query.slices().get(0),
                     query.key().position(),
                     responder,
-                    (watermark, copy) -> context.getClient().getLoop().execute(() -> answerVerifiedPages(query, responder)));
+                    (watermark, copy) ->
+                            context.getClient().getLoop().execute(() -> answerVerifiedPages(query, responder)));
         }
     }
 
@@ -125,7 +130,8 @@ final class MarkedReads {
             } else {
                 responder.fail(
                         ErrorCode.UNAVAILABLE,
-                        serverName + " finds that " + RequestFailedException.fromCause(error).getMessage());
+                        serverName + " finds that "
+                                + RequestFailedException.fromCause(error).getMessage());
             }
         });
     }
@@ -140,7 +146,11 @@ final class MarkedReads {
             }
         }
         reads.addRead(
-                key, watermark, context.getSliceCount(), verifiedSources, () -> scanPermits.release(key.hasRows() ? 1 : 0));
+                key,
+                watermark,
+                context.getSliceCount(),
+                verifiedSources,
+                () -> scanPermits.release(key.hasRows() ? 1 : 0));
         if (earlyReleases.remove(key)) {
             reads.answerPages(Query.ReadPages.createRelease(key), (response, onCopied) -> {});
         }
