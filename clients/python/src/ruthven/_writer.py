@@ -1,7 +1,10 @@
 """Submits tables in order, each row once."""
 
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from itertools import chain, islice
+from queue import SimpleQueue
 from typing import Any
 from uuid import uuid4
 
@@ -12,7 +15,8 @@ from ruthven._transport import Body, Response, Transport
 from ruthven.errors import InputError, RequestError, RuthvenError
 from ruthven.results import Results, parse_results
 
-_MEDIA_TYPE = "application/vnd.ruthven.table"
+MEDIA_TYPE = "application/vnd.ruthven.table"
+_CHECK_THREAD_COUNT = 3
 _INPUT_ERROR_CODES = frozenset({"malformed_request", "too_large"})
 
 
@@ -21,11 +25,12 @@ class TableWriter:
 
     def __init__(
         self,
-        transport: Transport,
+        open_transport: Callable[[], Transport],
         format_url: Callable[[str, dict[str, object]], str],
         parse_answer: Callable[[Response], Any],
     ) -> None:
-        self.transport = transport
+        self.transport = open_transport()
+        self._open_transport = open_transport
         self._format_url = format_url
         self._parse_answer = parse_answer
         self._client_id = str(uuid4())
@@ -35,23 +40,48 @@ class TableWriter:
     def submit_table(self, kind: str, frame: object) -> Results:
         """A replica checks a request before it applies any row, so a table of several requests first has a dry run."""
         path = f"/v1/tables/{kind}"
-        batches = list(encode_batches(convert_frame(frame)))
-        for batch in batches if len(batches) > 1 else []:
-            self.send_checked(path, {"dry_run": 1, "first_row": batch.first_row}, batch.body)
-        return Results(self._submit_batch(path, batch) for batch in batches)
+        batches = encode_batches(convert_frame(frame))
+        checked = list(islice(batches, 2))
+        if len(checked) > 1:
+            checked = self._check_batches(path, chain(checked, batches))
+        return Results(self._submit_batch(path, batch) for batch in checked)
 
-    def send_checked(self, path: str, parameters: dict[str, object], body: bytes, *, is_first: bool = True) -> Any:
+    def send_request(self, path: str, parameters: dict[str, object], body: Body, *, is_first: bool = True) -> Any:
         """Raises ``InputError`` only if nothing can have applied: for the first attempt of the first request."""
         try:
-            url = self._format_url(path, parameters)
-            answer = self.transport.send_request(url, Body(_MEDIA_TYPE, body), self._parse_answer)
+            answer = self.transport.send_request(self._format_url(path, parameters), body, self._parse_answer)
         except RequestError as error:
-            is_unapplied = "dry_run" in parameters or (is_first and self.transport.sent_attempt_count == 1)
-            if error.code in _INPUT_ERROR_CODES and is_unapplied:
-                raise InputError(error.message) from None
-            raise
+            is_unapplied = is_first and self.transport.sent_attempt_count == 1
+            raise (_convert_error(error) if is_unapplied else error) from None
         self.transport.select_leader()
         return answer
+
+    def _check_batches(self, path: str, batches: Iterable[Batch]) -> list[Batch]:
+        """Spreads the dry runs over the voters, while this thread encodes the next batches."""
+        transports = [self._open_transport() for _ in range(_CHECK_THREAD_COUNT)]
+        idle_transports: SimpleQueue[Transport] = SimpleQueue()
+        for index, transport in enumerate(transports):
+            for _ in range(index):
+                transport.select_next_replica()
+            idle_transports.put(transport)
+
+        def check_batch(batch: Batch) -> Batch:
+            url = self._format_url(path, {"dry_run": 1, "first_row": batch.first_row})
+            transport = idle_transports.get()
+            try:
+                return transport.send_request(url, Body(MEDIA_TYPE, batch.body), lambda _: batch)
+            except RequestError as error:
+                raise _convert_error(error) from None
+            finally:
+                idle_transports.put(transport)
+
+        executor = ThreadPoolExecutor(_CHECK_THREAD_COUNT)
+        try:
+            return list(executor.map(check_batch, batches))
+        finally:
+            executor.shutdown(cancel_futures=True)
+            for transport in transports:
+                transport.close()
 
     def _submit_batch(self, path: str, batch: Batch) -> pa.RecordBatch:
         if self._process_id != os.getpid():
@@ -59,7 +89,9 @@ class TableWriter:
         self._request_count += 1
         parameters = {"client_id": self._client_id, "sequence": self._request_count, "first_row": batch.first_row}
         try:
-            return parse_results(self.send_checked(path, parameters, batch.body, is_first=batch.first_row == 0))
+            return parse_results(
+                self.send_request(path, parameters, Body(MEDIA_TYPE, batch.body), is_first=batch.first_row == 0)
+            )
         except RuthvenError as error:
             if not isinstance(error, InputError):
                 error.add_note(
@@ -67,3 +99,7 @@ class TableWriter:
                     "Submit the same table again to get every result."
                 )
             raise
+
+
+def _convert_error(error: RequestError) -> RuthvenError:
+    return InputError(error.message) if error.code in _INPUT_ERROR_CODES else error

@@ -225,7 +225,7 @@ class Client:
     def _open_writer(self) -> TableWriter:
         """A client that only reads from learners needs no voter in its configuration."""
         if self._writer is None:
-            self._writer = TableWriter(self._open_write_transport(), self._format_url, self._parse_answer)
+            self._writer = TableWriter(self._open_write_transport, self._format_url, self._parse_answer)
         return self._writer
 
     def _submit_table(self, kind: str, frame: object) -> Results:
