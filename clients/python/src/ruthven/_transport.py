@@ -9,6 +9,7 @@ from collections.abc import Callable
 from hashlib import sha256
 from http import HTTPStatus
 from http.client import HTTPConnection, HTTPException, HTTPMessage
+from itertools import count
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
@@ -56,19 +57,24 @@ class Transport:
         self.config = load_config(config_file, selection)
         self._names_by_address = self.config.replica_names
         self.address = next(iter(self._names_by_address))
+        self._attempt_numbers = count(1)
         self.sent_attempt_count = 0
         """How many attempts of the last request may have reached a replica."""
 
-    def send_request(self, url: str, body: Body | None, parse_response: Callable[[Response], _Result]) -> _Result:
-        """Sends a POST if there is a ``body``, else a GET. A response that does not parse counts as a failure."""
+    def send_request(self, url: str, body: Body | None, parse_response: Callable[[Response], _Result], *, numbers_attempts: bool = False) -> _Result:
+        """Sends a POST if there is a ``body``, else a GET. A response that does not parse counts as a failure.
+
+        With ``numbers_attempts``, each attempt has a higher parameter ``attempt`` than all earlier ones.
+        """
         deadline = time.monotonic() + self._timeout_s
         attempt_timeout_s = _FIRST_ATTEMPT_TIMEOUT_S + (len(body.contents) * _TIMEOUT_S_PER_BYTE if body else 0)
         failures: dict[str, Exception] = {}
         refusing_addresses: set[str] = set()
         self.sent_attempt_count = 0
         while (remaining_s := deadline - time.monotonic()) > 0:
+            attempt_url = f"{url}&attempt={next(self._attempt_numbers)}" if numbers_attempts else url
             try:
-                return parse_response(self._send_attempt(url, body, min(attempt_timeout_s, remaining_s)))
+                return parse_response(self._send_attempt(attempt_url, body, min(attempt_timeout_s, remaining_s)))
             except (OSError, HTTPException, json.JSONDecodeError, UnavailableError, CorruptCutError) as error:
                 address = self.address
                 # An attempt that the deadline has shortened says nothing about the replica.

@@ -49,7 +49,9 @@ class TableWriter:
     def send_request(self, path: str, parameters: dict[str, object], body: Body, *, is_first: bool = True) -> Any:
         """Raises ``InputError`` only if nothing can have applied: for the first attempt of the first request."""
         try:
-            answer = self.transport.send_request(self._format_url(path, parameters), body, self._parse_answer)
+            url = self._format_url(path, parameters)
+            is_ordered = "sequence" in parameters
+            answer = self.transport.send_request(url, body, self._parse_answer, numbers_attempts=is_ordered)
         except RequestError as error:
             is_unapplied = is_first and self.transport.sent_attempt_count == 1
             raise (_convert_error(error) if is_unapplied else error) from None

@@ -200,8 +200,8 @@ final class ApiCall implements AutoCloseable {
 
     /** Submits encoded commands. A follower forwards them or, until version 2 is active, redirects the client. */
     Response.Results submitCommands(ClientSequence sequence, byte[] commands) {
-        Request submit = new Request.Submit(
-                status.term(), Request.Submit.UNNUMBERED_ATTEMPT, getWatermark(), sequence, commands);
+        long attempt = findParameter("attempt", 1, Long.MAX_VALUE).orElse(Request.Submit.UNNUMBERED_ATTEMPT);
+        Request submit = new Request.Submit(status.term(), attempt, getWatermark(), sequence, commands);
         try {
             return openSession(Purpose.SESSION).call(submit, Response.Results.class);
         } catch (ApiException e) {

@@ -27,7 +27,7 @@ final class TableEndpoints {
     private static final int MAX_BODY_BYTES = 2 << 20;
     private static final int MAX_ROW_COUNT = 1 << 14;
     private static final String[] PARAMETER_NAMES = {
-        "client_id", "sequence", "first_row", "dry_run", "min_position", "min_term"
+        "client_id", "sequence", "attempt", "first_row", "dry_run", "min_position", "min_term"
     };
 
     record Decisions(List<Result> results, Watermark watermark) {}
