@@ -186,6 +186,26 @@ def test_update_of_reference_data_keeps_what_it_omits(client: Client) -> None:
     assert cut.instrument_attributes == {"sector": {3: "IT"}}
 
 
+def test_marks_load_whole_or_not_at_all(client: Client) -> None:
+    as_of = datetime(2020, 1, 8, 21, tzinfo=UTC)
+    marks = pd.DataFrame({"symbol": ["A", "B"], "mark": [1.5, 0.1 + 0.2]})
+    with pytest.raises(InputError, match=r"row 1: column mark has the invalid value '0\.30000000000000004'"):
+        client.load_marks(marks, "close", as_of=as_of)
+    with pytest.raises(InputError, match="row 1: column symbol has the invalid value 'Z'"):
+        client.load_marks({"symbol": ["A", "Z"], "mark": [1, 2]}, "close", as_of=as_of)
+    with pytest.raises(InputError, match="unknown column bid"):
+        client.load_marks(marks.assign(bid=1), "close", as_of=as_of)
+    with pytest.raises(InputError, match="as_of '2020-01-08T00:00:00' is invalid"):
+        client.load_marks(marks.round(2), "close", as_of=datetime(2020, 1, 8))
+    client.load_marks(marks.round(2), "close", as_of=as_of).raise_for_failure()
+    assert client.load_marks(marks.round(0), "close", as_of=as_of).counts["conflict"] == 1
+    rates = {"from_currency": ["EUR"], "to_currency": ["USD"], "rate": [1.1]}
+    client.load_marks(None, "rates", as_of="now", base="close", exchange_rates=rates).raise_for_failure()
+    cut = client.create_cut()
+    assert (cut.marks_version, cut.marks) == ("rates", {1: Decimal("1.5"), 2: Decimal("0.3")})
+    assert cut.exchange_rates == [("EUR", "USD", Decimal("1.1"))]
+
+
 def test_retry_after_a_lost_response_keeps_the_rejection(
     cluster: LocalCluster, client: Client, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -52,6 +52,8 @@ def convert_frame(frame: Any) -> pa.Table:
 
 def encode_batches(table: pa.Table) -> Iterator[Batch]:
     """Divides ``table`` into requests, without dividing a group."""
+    if len(table) and not table.columns:
+        raise InputError("the table has no columns")
     first_row = 0
     while first_row < len(table):
         # The additional row shows whether the last group continues.
@@ -61,8 +63,10 @@ def encode_batches(table: pa.Table) -> Iterator[Batch]:
         first_row += row_count
 
 
-def encode_table(table: pa.Table) -> bytes:
-    return _encode_columns(_format_columns(table, 0), len(table))
+def encode_frame(frame: object) -> bytes:
+    """Encodes all rows as one table. ``None`` has no rows."""
+    table = pa.table({}) if frame is None else convert_frame(frame)
+    return _encode_columns(_format_columns(table, 0) if len(table) else [], len(table))
 
 
 def _encode_columns(columns: list[_TextColumn], row_count: int) -> bytes:
@@ -89,8 +93,6 @@ def _select_row_count(columns: list[_TextColumn], first_row: int) -> int:
 
 
 def _format_columns(table: pa.Table, first_row: int) -> list[_TextColumn]:
-    if not table.columns:
-        raise InputError("the table has no columns")
     columns = []
     for name, chunks in zip(table.column_names, table.columns, strict=True):
         if len(name.encode()) > _MAX_NAME_BYTES:

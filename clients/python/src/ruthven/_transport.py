@@ -61,7 +61,14 @@ class Transport:
         self.sent_attempt_count = 0
         """How many attempts of the last request may have reached a replica."""
 
-    def send_request(self, url: str, body: Body | None, parse_response: Callable[[Response], _Result], *, numbers_attempts: bool = False) -> _Result:
+    def send_request(
+        self,
+        url: str,
+        body: Body | None,
+        parse_response: Callable[[Response], _Result],
+        *,
+        numbers_attempts: bool = False,
+    ) -> _Result:
         """Sends a POST if there is a ``body``, else a GET. A response that does not parse counts as a failure.
 
         With ``numbers_attempts``, each attempt has a higher parameter ``attempt`` than all earlier ones.

@@ -10,13 +10,15 @@ from uuid import uuid4
 
 import pyarrow as pa
 
-from ruthven._frames import Batch, convert_frame, encode_batches
+from ruthven._frames import Batch, convert_frame, encode_batches, encode_frame
 from ruthven._transport import Body, Response, Transport
 from ruthven.errors import InputError, RequestError, RuthvenError
-from ruthven.results import Results, parse_results
+from ruthven.results import Results, parse_results, parse_single_result
 
-MEDIA_TYPE = "application/vnd.ruthven.table"
+_MEDIA_TYPE = "application/vnd.ruthven.table"
 _CHECK_THREAD_COUNT = 3
+# A replica closes the connection instead of reading a longer body, which would look like a failure.
+_MAX_MARKS_BYTES = 12 << 20
 _INPUT_ERROR_CODES = frozenset({"malformed_request", "too_large"})
 
 
@@ -46,7 +48,13 @@ class TableWriter:
             checked = self._check_batches(path, chain(checked, batches))
         return Results(self._submit_batch(path, batch) for batch in checked)
 
-    def send_request(self, path: str, parameters: dict[str, object], body: Body, *, is_first: bool = True) -> Any:
+    def load_marks(self, marks: object, exchange_rates: object, parameters: dict[str, object]) -> Results:
+        body = Body(_MEDIA_TYPE, encode_frame(marks) + encode_frame(exchange_rates))
+        if len(body.contents) > _MAX_MARKS_BYTES:
+            raise InputError(f"the marks take {len(body.contents)} bytes; the limit is {_MAX_MARKS_BYTES}")
+        return parse_single_result(self._send_request("/v1/tables/marks", parameters, body))
+
+    def _send_request(self, path: str, parameters: dict[str, object], body: Body, *, is_first: bool = True) -> Any:
         """Raises ``InputError`` only if nothing can have applied: for the first attempt of the first request."""
         try:
             url = self._format_url(path, parameters)
@@ -71,7 +79,7 @@ class TableWriter:
             url = self._format_url(path, {"dry_run": 1, "first_row": batch.first_row})
             transport = idle_transports.get()
             try:
-                return transport.send_request(url, Body(MEDIA_TYPE, batch.body), lambda _: batch)
+                return transport.send_request(url, Body(_MEDIA_TYPE, batch.body), lambda _: batch)
             except RequestError as error:
                 raise _convert_error(error) from None
             finally:
@@ -92,7 +100,7 @@ class TableWriter:
         parameters = {"client_id": self._client_id, "sequence": self._request_count, "first_row": batch.first_row}
         try:
             return parse_results(
-                self.send_request(path, parameters, Body(MEDIA_TYPE, batch.body), is_first=batch.first_row == 0)
+                self._send_request(path, parameters, Body(_MEDIA_TYPE, batch.body), is_first=batch.first_row == 0)
             )
         except RuthvenError as error:
             if not isinstance(error, InputError):

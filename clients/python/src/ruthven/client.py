@@ -9,7 +9,7 @@ from datetime import datetime
 from decimal import Decimal
 from functools import partial
 from threading import RLock
-from typing import Any, NamedTuple, Self
+from typing import Any, Literal, NamedTuple, Self
 from urllib.parse import urlencode
 from uuid import uuid4
 from weakref import WeakSet
@@ -106,6 +106,26 @@ class Client:
     def load_attributes(self, attributes: object) -> Results:
         """Sets each column beside ``account_id`` or ``instrument_id`` as an attribute. A null removes it."""
         return self._submit_table("attributes", attributes)
+
+    def load_marks(
+        self,
+        marks: object,
+        marks_version: str,
+        *,
+        as_of: datetime | Literal["now"],
+        base: str | None = None,
+        exchange_rates: object = None,
+    ) -> Results:
+        """Loads a version of marks, whole or not at all, and returns its single result.
+
+        ``marks`` has ``instrument_id`` or ``symbol``, and ``mark``. ``exchange_rates`` has ``from_currency``,
+        ``to_currency`` and ``rate``. ``as_of`` needs a time zone. The version ``base`` supplies what both omit.
+        """
+        time = as_of.isoformat() if isinstance(as_of, datetime) else as_of
+        with self._lock:
+            return self._open_writer().load_marks(
+                marks, exchange_rates, {"marks_version": marks_version, "base": base, "as_of": time}
+            )
 
     def read_positions(
         self, account_id: int | str | None = None, instrument_id: int | str | None = None, *, desk: str | None = None

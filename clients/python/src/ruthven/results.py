@@ -45,6 +45,10 @@ class Results:
         return f"Results({self.counts})"
 
 
+def parse_single_result(answer: dict[str, Any]) -> Results:
+    return Results([pa.RecordBatch.from_pylist(answer["results"], _SCHEMA)])
+
+
 def parse_results(answer: dict[str, Any]) -> pa.RecordBatch:
     indexes = wrap_values(pa.int32(), np.array(answer["outcome_indexes"], np.int32))
     positions = np.array(answer["positions"], np.int64)

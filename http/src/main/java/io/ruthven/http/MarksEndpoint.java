@@ -7,6 +7,7 @@ import io.ruthven.csv.InputRow;
 import io.ruthven.csv.booking.Currencies;
 import io.ruthven.csv.booking.ReferenceIndex;
 import io.ruthven.csv.json.JsonFields;
+import io.ruthven.csv.table.Table;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.EpochMicros;
 import io.ruthven.protocol.command.CommandType;
@@ -36,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 /** Loads a version of marks, and reads the live one. A version is all or nothing, so any invalid row refuses the request. */
 final class MarksEndpoint {
     private static final int MAX_BODY_BYTES = 2 << 20;
+
+    private static final int MAX_TABLE_BYTES = 12 << 20;
+    private static final int MAX_TABLE_ROW_COUNT = 250_000;
 
     /** A mark has 6 tokens. */
     private static final int MAX_TOKEN_COUNT = 200_000;
@@ -96,6 +100,20 @@ final class MarksEndpoint {
                 body.findText("as_of").orElse(null),
                 listRows(body, "marks", Set.of("instrument_id", "symbol", "mark")),
                 listRows(body, "exchange_rates", Set.of("from_currency", "to_currency", "rate")));
+    }
+
+    /** The body has the table of marks, followed by that of exchange rates. */
+    static void postTables(ApiCall call) throws IOException {
+        call.requireCategory(CommandType.Category.MARKS);
+        List<Table> tables = Table.decodeTables(
+                call.readBytes(TableEndpoints.MEDIA_TYPE, MAX_TABLE_BYTES), 2, 0, MAX_TABLE_ROW_COUNT);
+        loadMarks(
+                call,
+                call.findParameter("marks_version").orElse(""),
+                call.findParameter("base").orElse(""),
+                call.findParameter("as_of").orElse(null),
+                tables.get(0).listRows(ReferenceIndex.INSTRUMENT_COLUMN, MARK),
+                tables.get(1).listRows(FROM_CURRENCY, TO_CURRENCY, RATE));
     }
 
     /** Sends one result: that of the command that makes the version visible, or of the chunk that prevented it. */

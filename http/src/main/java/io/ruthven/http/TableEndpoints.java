@@ -36,6 +36,15 @@ final class TableEndpoints {
 
     static void addRoutes(Router router) {
         router.addRoute("POST", "/v1/tables/fills", TableEndpoints::submitFills, PARAMETER_NAMES);
+        router.addRoute(
+                "POST",
+                "/v1/tables/marks",
+                MarksEndpoint::postTables,
+                "marks_version",
+                "base",
+                "as_of",
+                "min_position",
+                "min_term");
         Map.<String, Function<Table, List<Command>>>of(
                         "accounts", ReferenceTables::parseAccounts,
                         "instruments", ReferenceTables::parseInstruments,
@@ -80,12 +89,13 @@ final class TableEndpoints {
 
     private static Table readTable(ApiCall call) throws IOException {
         long firstRowNumber = call.findParameter("first_row", 0, Long.MAX_VALUE).orElse(0L);
-        return Table.decode(call.readBytes(MEDIA_TYPE, MAX_BODY_BYTES), firstRowNumber, MAX_ROW_COUNT);
+        return Table.decodeTables(call.readBytes(MEDIA_TYPE, MAX_BODY_BYTES), 1, firstRowNumber, MAX_ROW_COUNT)
+                .get(0);
     }
 
     /**
-     * Sends each submission after the results of the previous one, so that concurrent attempts of one request keep the
-     * order. None acknowledges an earlier one, because a retry of the request resends them all. A dry run has no results.
+     * Sends each submission after the results of the previous one, because attempts may run concurrently.
+     * None acknowledges an earlier one, because a retry of the request resends them all. A dry run has no results.
      */
     static Decisions submitCommands(ApiCall call, ClientSequence sequence, List<Command> commands) {
         if (call.findParameter("dry_run", 0, 1).orElse(0L) == 1) {

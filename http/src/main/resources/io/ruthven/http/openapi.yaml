@@ -199,6 +199,53 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
         "307": {$ref: "#/components/responses/NotLeader"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{kind}:
+    post:
+      summary: Submits the rows of a columnar table, which apply in order. docs/http-api.md has the format
+      parameters:
+        - {name: kind, in: path, required: true, schema: {enum: [fills, accounts, instruments, attributes]}}
+        - {name: client_id, in: query, description: As for /v1/fills., schema: {type: string}}
+        - {name: sequence, in: query, description: As for /v1/fills., schema: {type: integer}}
+        - {name: attempt, in: query, description: Higher in every transmission of the client., schema: {type: integer, minimum: 1}}
+        - {name: dry_run, in: query, description: 1 checks the values and applies nothing., schema: {enum: [0, 1]}}
+        - {name: first_row, in: query, description: The number of the first row in error messages., schema: {type: integer}}
+        - $ref: "#/components/parameters/ClusterId"
+        - $ref: "#/components/parameters/MinPosition"
+        - $ref: "#/components/parameters/MinTerm"
+      requestBody: {required: true, content: {application/vnd.ruthven.table: {}}}
+      responses:
+        "200":
+          description: Per row, the index of its outcome, and its position or 0. A dry run has no rows
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  cluster_id: {$ref: "#/components/schemas/ClusterId"}
+                  position: {type: integer}
+                  term: {type: integer}
+                  outcomes: {type: array, items: {properties: {status: {type: string}, reason: {type: string}}}}
+                  outcome_indexes: {type: array, items: {type: integer}}
+                  positions: {type: array, items: {type: integer}}
+        "307": {$ref: "#/components/responses/NotLeader"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/marks:
+    post:
+      summary: Does POST /v1/marks for a table of marks that is followed by a table of exchange rates
+      parameters:
+        - {name: marks_version, in: query, required: true, schema: {type: string}}
+        - {name: as_of, in: query, required: true, schema: {type: string}}
+        - {name: base, in: query, schema: {type: string}}
+        - $ref: "#/components/parameters/ClusterId"
+        - $ref: "#/components/parameters/MinPosition"
+        - $ref: "#/components/parameters/MinTerm"
+      requestBody: {required: true, content: {application/vnd.ruthven.table: {}}}
+      responses:
+        "200":
+          description: One result
+          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "307": {$ref: "#/components/responses/NotLeader"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/attributes:
     post:
       summary: Changes the stated attributes of existing accounts and instruments. For administrators

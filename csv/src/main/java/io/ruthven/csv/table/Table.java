@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A columnar request body; docs/http-api.md has its format. Not thread-safe. */
 public final class Table {
@@ -30,15 +31,17 @@ public final class Table {
                 throw new MalformedDataException("two columns have the name " + column.name());
             }
         }
-        if (reader.hasRemaining()) {
-            throw new MalformedDataException(reader.getRemaining() + " bytes follow the last column");
-        }
     }
 
     /** Error messages give the first row the number {@code firstRowNumber}, because a body may be part of a table. */
-    public static Table decode(byte[] body, long firstRowNumber, int maxRowCount) {
+    public static List<Table> decodeTables(byte[] body, int tableCount, long firstRowNumber, int maxRowCount) {
         try {
-            return new Table(new ByteReader(body), firstRowNumber, maxRowCount);
+            ByteReader reader = new ByteReader(body);
+            List<Table> tables = Stream.generate(() -> new Table(reader, firstRowNumber, maxRowCount))
+                    .limit(tableCount)
+                    .toList();
+            reader.requireEnd();
+            return tables;
         } catch (MalformedDataException e) {
             throw new TableInputException("the table is malformed: " + e.getMessage());
         }
@@ -56,6 +59,13 @@ public final class Table {
         return new TableRow(this, index);
     }
 
+    /** Returns every row of a table that has no other columns than {@code columns}. */
+    public List<TableRow> listRows(CsvColumn... columns) {
+        requestedColumns.addAll(List.of(columns));
+        checkAllRequested();
+        return IntStream.range(0, rowCount).mapToObj(this::openRow).toList();
+    }
+
     /** Returns the distinct values under every name of {@code column}. */
     public List<String> listValues(CsvColumn column) {
         return listColumns(column).stream()
@@ -68,7 +78,9 @@ public final class Table {
     /** Refuses a column that no {@link TableRow#getField} has requested. */
     public void checkAllRequested() {
         for (TableColumn column : columnsByName.values()) {
-            if (requestedColumns.stream().noneMatch(known -> known.names().contains(column.name()))) {
+            if (rowCount > 0
+                    && requestedColumns.stream()
+                            .noneMatch(known -> known.names().contains(column.name()))) {
                 throw openRow(0)
                         .createError("unknown column " + column.name() + " with the value '" + column.getText(0)
                                 + "'; the columns are "
@@ -116,8 +128,8 @@ public final class Table {
     }
 
     private static int checkCount(String kind, int count, int maxCount) {
-        if (count < 1 || count > maxCount) {
-            throw new MalformedDataException("the " + kind + " count is " + count + "; expected 1 to " + maxCount);
+        if (count < 0 || count > maxCount) {
+            throw new MalformedDataException("the " + kind + " count is " + count + "; expected 0 to " + maxCount);
         }
         return count;
     }
