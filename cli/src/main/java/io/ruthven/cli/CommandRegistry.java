@@ -29,6 +29,7 @@ final class CommandRegistry {
             Map.entry("voter", "cluster.VoterCommand"),
             Map.entry("load", "load.LoadCommand"),
             Map.entry("local", "local.LocalCommand"),
+            Map.entry("monitor", "monitor.MonitorCommand"),
             Map.entry("pending", "query.PendingCommand"),
             Map.entry("positions", "query.PositionsCommand"),
             Map.entry("changes", "query.ChangesCommand"),

@@ -64,7 +64,7 @@ public final class FaultCheck implements Callable<Integer> {
             names = "--kinds",
             split = ",",
             description =
-                    "The faults to inject, in shuffled rounds. The default is all that apply of ${COMPLETION-CANDIDATES}.")
+                    "The faults to inject, in shuffled rounds. The default is all that apply of ${COMPLETION-CANDIDATES}, except KILL_IN_PREFERRED_SITE.")
     private @Nullable List<Fault> kinds;
 
     @Option(names = "--replicas", description = "3 or 5.")
@@ -228,6 +228,7 @@ public final class FaultCheck implements Callable<Integer> {
                 ? kinds
                 : Stream.of(Fault.values())
                         .filter(fault -> shardCount > 0 || !fault.needsShards())
+                        .filter(fault -> fault != Fault.KILL_IN_PREFERRED_SITE)
                         .toList();
     }
 

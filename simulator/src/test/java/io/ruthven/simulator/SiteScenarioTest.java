@@ -77,6 +77,17 @@ class SiteScenarioTest {
         assertThat(countElections()).isEqualTo(electionCount);
     }
 
+    @Test
+    void removedLeaderHandsOverWithinThePreferredSite() {
+        configureSites(0);
+        preferSiteAndLeadFrom("west", 4);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        cluster.awaitResult(operator.changeMembership(MembershipChange.removeVoter(4)));
+
+        assertThat(getLeaderId()).isEqualTo(3);
+    }
+
     /** F49. The distant voter takes the part of the witness, but it has the log, and so the others elect it. */
     @Test
     void fillsCommittedWithoutTheSecondSiteSurviveTheLossOfTheFirst() {

@@ -48,6 +48,18 @@ public enum Fault {
     REPLACE_DEAD_VOTER,
     /** The same, but the SIGKILL comes as soon as the leader has appended the addition. */
     KILL_DURING_VOTER_CHANGE,
+    /**
+     * A learner is cut off as soon as the leader has appended its addition. After the commit the target is killed and the
+     * learner reconnected, so that three voters need it for a majority. It then replaces the target.
+     */
+    ISOLATE_ADDED_VOTER,
+    /** A learner replaces the target, and then restarts without a data directory and with the configuration of a learner. */
+    EMPTY_ADDED_VOTER,
+    /**
+     * SIGKILL of one of two voters of a preferred site while another site leads. The other must lead within 90 s. That
+     * holds only without a recent slow leader or change of the voters, so this fault runs only if it is named.
+     */
+    KILL_IN_PREFERRED_SITE,
     /** SIGKILL of one shard server and of the target, then a restart. This and the following faults need shard servers. */
     KILL_SHARD,
     /** SIGSTOP of the shard servers of one failure domain, then SIGCONT. Cuts must continue. */
@@ -87,6 +99,9 @@ public enum Fault {
                     REPLACE_VOTER,
                     REPLACE_DEAD_VOTER,
                     KILL_DURING_VOTER_CHANGE,
+                    ISOLATE_ADDED_VOTER,
+                    EMPTY_ADDED_VOTER,
+                    KILL_IN_PREFERRED_SITE,
                     EMPTY_DISK,
                     OLD_DISK,
                     KILL_SHARD,

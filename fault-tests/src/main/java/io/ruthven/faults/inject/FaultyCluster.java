@@ -89,6 +89,8 @@ public final class FaultyCluster implements AutoCloseable {
         LocalReplica target = replicas.get(0);
         List<LocalReplica> others = replicas.subList(1, replicaCount);
         List<LocalReplica> domain = fault.needsShards() ? selectNextDomain() : List.of();
+        List<LocalReplica> successors =
+                voters.findSuccessorId().stream().mapToObj(cluster::getReplica).toList();
         switch (fault) {
             case KILL_SHARD -> List.of(domain.get(0), target).forEach(LocalReplica::kill);
             case PAUSE_DOMAIN -> domain.forEach(LocalReplica::pause);
@@ -124,6 +126,16 @@ public final class FaultyCluster implements AutoCloseable {
                 voters.replaceVoter(target.getId(), () -> {});
             }
             case KILL_DURING_VOTER_CHANGE -> voters.replaceVoter(target.getId(), target::kill);
+            case ISOLATE_ADDED_VOTER ->
+                voters.replaceVoter(target.getId(), () -> blockBothDirections(successors, replicas), () -> {
+                    target.kill();
+                    network.unblockAll();
+                });
+            case EMPTY_ADDED_VOTER -> {
+                voters.replaceVoter(target.getId(), () -> {});
+                successors.forEach(FaultyCluster::eraseDisk);
+            }
+            case KILL_IN_PREFERRED_SITE -> PreferredSiteFault.injectFault(cluster, replicas);
             case KILL_OTHERS -> others.forEach(LocalReplica::kill);
             case INBOUND_PARTITION -> blockTraffic(others, List.of(target));
             case ONE_WAY_PARTITION -> blockTraffic(List.of(target), others);
@@ -176,7 +188,10 @@ public final class FaultyCluster implements AutoCloseable {
                     REPLAYING_VOTER,
                     LEARNER_DISKS,
                     REPLACE_DEAD_VOTER,
-                    KILL_DURING_VOTER_CHANGE -> List.of(target);
+                    KILL_DURING_VOTER_CHANGE,
+                    ISOLATE_ADDED_VOTER,
+                    KILL_IN_PREFERRED_SITE -> List.of(target);
+            case EMPTY_ADDED_VOTER -> successors;
             case KILL_OTHERS -> others;
             case KILL_ALL ->
                 cluster.getReplicaIds().stream().map(cluster::getReplica).toList();

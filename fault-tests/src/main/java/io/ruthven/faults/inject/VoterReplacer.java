@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 
@@ -45,8 +46,19 @@ final class VoterReplacer {
 
     /** Runs {@code onAppended} as soon as the leader has appended the addition, or at once if no learner is left. */
     void replaceVoter(int voterId, Runnable onAppended) throws IOException {
+        replaceVoter(voterId, onAppended, () -> {});
+    }
+
+    /** Returns the learner that the next replacement adds. */
+    OptionalInt findSuccessorId() {
+        return learnerIds.isEmpty() ? OptionalInt.empty() : OptionalInt.of(learnerIds.get(learnerIds.size() - 1));
+    }
+
+    /** Also runs {@code onAdded} between the commit of the addition and the removal. */
+    void replaceVoter(int voterId, Runnable onAppended, Runnable onAdded) throws IOException {
         if (learnerIds.isEmpty()) {
             onAppended.run();
+            onAdded.run();
             return;
         }
         int learnerId = learnerIds.remove(learnerIds.size() - 1);
@@ -59,6 +71,7 @@ final class VoterReplacer {
             }
             onAppended.run();
             addition.join();
+            onAdded.run();
             voterIds = client.changeMembership(MembershipChange.removeVoter(voterId))
                     .join();
         }

@@ -196,7 +196,8 @@ final class VoterRole implements ReplicaRole {
         if (!raft.isLeader()) {
             return new Response.Failure(ErrorCode.NOT_LEADER, "this replica is not the leader");
         }
-        if (targetId == raft.getLeaderId() || raft.transferLeadership(targetId == 0 ? RaftNode.NO_NODE : targetId)) {
+        if (targetId == raft.getLeaderId()
+                || (targetId == 0 ? peers.transferToBestSuccessor() : raft.transferLeadership(targetId))) {
             return new Response.Done();
         }
         String subject = targetId == 0 ? "no replica is" : "replica " + targetId + " is not";

@@ -2,6 +2,8 @@ package io.ruthven.server.sequencer.health;
 
 import io.ruthven.protocol.wire.ClusterHealth.Condition;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /** Decides whether a leader hands over: first because it is blocked, then because it is slow or full, and last for its site. */
@@ -60,6 +62,25 @@ public final class LeadershipPolicy {
                 : transferTo(assessment.listSuccessors(), "this replica's condition is " + condition.getLabel());
     }
 
+    /**
+     * Returns the followers to which a leader that must leave should hand over: those of the preferred site, or else the
+     * nearest to a majority. It is empty if sites make no difference.
+     */
+    public static List<Integer> listBestSuccessors(
+            HealthAssessment assessment, Map<Integer, String> sites, String preferredSite) {
+        List<Integer> fitIds = assessment.voterIds().stream()
+                .filter(id -> id != assessment.leaderId()
+                        && assessment.getCondition(id) == Condition.HEALTHY
+                        && assessment.canLeadAtOnce(id))
+                .toList();
+        List<Integer> preferredIds = fitIds.stream()
+                .filter(id -> preferredSite.equals(sites.get(id)))
+                .toList();
+        List<Integer> bestIds =
+                preferredIds.isEmpty() ? listNearest(new LatencyEstimate(assessment), fitIds) : preferredIds;
+        return Set.copyOf(sites.values()).size() > 1 ? bestIds : List.of();
+    }
+
     /** One fit voter of the preferred site suffices, however many others are missing. Without one, distances decide. */
     private static Decision decideBySite(ClusterView view) {
         HealthAssessment assessment = view.assessment();
@@ -83,12 +104,16 @@ public final class LeadershipPolicy {
                 : transferTo(preferredIds, "the preferred site is " + view.preferredSite());
     }
 
-    /** Returns those that are clearly nearer than the leader, and of which none is clearly nearer than another. */
     private static List<Integer> listNearerSuccessors(HealthAssessment assessment, List<Integer> fitIds) {
         LatencyEstimate estimate = new LatencyEstimate(assessment);
-        return fitIds.stream()
+        return listNearest(estimate, fitIds).stream()
                 .filter(id -> isClearlyNearer(estimate, id, assessment.leaderId()))
-                .filter(id -> fitIds.stream().noneMatch(otherId -> isClearlyNearer(estimate, otherId, id)))
+                .toList();
+    }
+
+    private static List<Integer> listNearest(LatencyEstimate estimate, List<Integer> ids) {
+        return ids.stream()
+                .filter(id -> ids.stream().noneMatch(otherId -> isClearlyNearer(estimate, otherId, id)))
                 .toList();
     }
 

@@ -112,7 +112,7 @@ public final class MembershipChanger {
     private String tryRemoveVoter(VoterChanges changes, int replicaId) {
         String wait = changes.tryRemoveVoter(replicaId);
         if (replicaId == environment.replicaId() && raft.canPropose() && changes.isCommitted()) {
-            raft.transferLeadership(RaftNode.NO_NODE);
+            peers.transferToBestSuccessor();
         }
         return wait;
     }

@@ -8,6 +8,7 @@ import io.ruthven.runtime.EventLoop;
 import io.ruthven.server.sequencer.context.SequencerEnvironment;
 import io.ruthven.server.sequencer.health.ClusterClock;
 import io.ruthven.server.sequencer.health.HealthAssessment;
+import io.ruthven.server.sequencer.health.LeadershipPolicy;
 import io.ruthven.server.sequencer.health.LinkStatus;
 import io.ruthven.server.sequencer.health.PeerStatus;
 import io.ruthven.server.sequencer.health.ResourcePressure;
@@ -48,6 +49,7 @@ public final class Peers {
     private PeerLink[] voterLinks = {};
 
     private List<Integer> voterIds = List.of();
+    private int transferCount;
     private long lastLeaderNs;
     private boolean isUnansweredLeader;
 
@@ -112,6 +114,15 @@ public final class Peers {
             link.findRecentStatus().ifPresent(status -> statuses.put(link.getPeerId(), status));
         }
         return new HealthAssessment(voterIds, statuses, raft.getLeaderId(), raft.getClusterId() != null);
+    }
+
+    /** Starts a transfer to the best site, or else to the most current follower. Returns false if no follower is eligible. */
+    public boolean transferToBestSuccessor() {
+        List<Integer> bestIds = LeadershipPolicy.listBestSuccessors(
+                assessHealth(), findSites(voterIds), raft.getMembership().preferredSite());
+        return (!bestIds.isEmpty()
+                        && raft.transferLeadership(bestIds.get(Math.floorMod(transferCount++, bestIds.size()))))
+                || raft.transferLeadership(RaftNode.NO_NODE);
     }
 
     /** Returns what an operator must correct on the peers' machines. */
