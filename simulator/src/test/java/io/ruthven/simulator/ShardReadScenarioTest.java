@@ -3,10 +3,12 @@ package io.ruthven.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.client.ClientSettings;
+import io.ruthven.client.NameResolver;
 import io.ruthven.client.Versioned;
 import io.ruthven.client.read.NamedRow;
 import io.ruthven.client.read.ReadStream;
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.PutAccount;
@@ -154,6 +156,22 @@ class ShardReadScenarioTest {
                         .value())
                 .hasSize(9)
                 .allMatch(row -> row.quantity().compareTo(BigDecimal.ONE) == 0);
+    }
+
+    @Test
+    void numericNamesNeedShardServersOnlyOnceOneExists() {
+        NameResolver names = new NameResolver(client.getUncheckedClient());
+        cluster.getShards().forEach(SimulatedShardServer::kill);
+        assertThat(cluster.awaitResult(names.listNumericAccounts())).isEmpty();
+
+        Account numeric = new Account(FIRST_HOLDER_ID, "7", "");
+        scenario.submitCommand(new PutAccount(numeric));
+        scenario.submitCommand(new Checkpoint());
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.getReplicas().forEach(replica -> replica.restart());
+        cluster.getShards().forEach(SimulatedShardServer::start);
+
+        assertThat(cluster.awaitResult(names.listNumericAccounts())).containsExactly(numeric);
     }
 
     private void loadHolders() {

@@ -206,6 +206,11 @@ abstract class CsvLoadCommand extends BaseCommand {
             attributes.close();
             attributes = null;
         }
+        RuthvenClient client = clients.get(0);
+        Result result = Result.ofUnknown(
+                client.getLeaderId() != 0 && !client.getConfig().getShards().isEmpty()
+                        ? Reason.NO_SHARD_SERVER
+                        : Reason.NO_QUORUM);
         AtomicReference<String> fileName = new AtomicReference<>();
         return reportRows(clients, lineNumber -> fileName.get() + ", line " + lineNumber, report -> {
             for (CsvInput input : inputs) {
@@ -213,7 +218,7 @@ abstract class CsvLoadCommand extends BaseCommand {
                 try (CsvInput rows =
                         input.splitRows(1, MIN_SEGMENT_BYTES).get(0).get()) {
                     while (rows.nextRow()) {
-                        report.onResult(rows.getLineNumber(), 1, Result.ofUnknown(Reason.NO_QUORUM));
+                        report.onResult(rows.getLineNumber(), 1, result);
                     }
                 }
             }

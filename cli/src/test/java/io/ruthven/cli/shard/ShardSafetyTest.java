@@ -43,7 +43,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -164,9 +163,8 @@ class ShardSafetyTest {
         }
     }
 
-    /** The check for numeric account names needs a copy of every slice. */
+    /** Only names, and the check of IDs against numeric names, need a copy of every slice. */
     @Test
-    @Tag("known-issue")
     void fileOfFillsLoadsWithoutShardServers() throws IOException {
         cluster.getProperties()
                 .topology()
@@ -174,11 +172,11 @@ class ShardSafetyTest {
                 .forEach(shard -> cluster.getReplica(shard.getId()).kill());
         String bookedFill = SampleBook.FILL_HEADER + "2026-03-02,1,a,1,1," + QUANTITY + ",2\n";
 
-        fixture.loadCsv("fills", bookedFill, "--exact-ids").assertExitStatus(0);
-        assertThat(fixture.loadCsv("fills", bookedFill, "--timeout=1s")
+        fixture.loadCsv("fills", bookedFill).assertExitStatus(0);
+        assertThat(fixture.loadCsv("fills", bookedFill.replace("account_id", "account_name"), "--timeout=1s")
                         .assertExitStatus(1)
                         .err())
-                .contains("unknown: no_quorum");
+                .contains("unknown: no_shard_server");
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.ReadBarrier;
 import io.ruthven.protocol.wire.ReadKey;
+import io.ruthven.protocol.wire.ReferenceFilter;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Response.Answer;
@@ -82,8 +83,12 @@ public final class ClusterReader {
             return openOnShards(new Selection.Accounts(List.of(), Scope.ALL)).thenCompose(AnswerCollector::collectList);
         }
         if (query instanceof Query.Lookup lookup) {
-            return DividedLookup.lookUpAccounts(
+            Supplier<CompletableFuture<ReadAnswer>> shardLookup = () -> DividedLookup.lookUpAccounts(
                     lookup.filter(), selection -> openOnShards(selection).thenCompose(AnswerCollector::collectList));
+            // A load of fills by ID then needs no shard server.
+            return lookup.filter().equals(ReferenceFilter.NUMERIC_ACCOUNTS)
+                    ? retryIfSharded(context.replicas().startQuery(query, 0), shardLookup)
+                    : shardLookup.get();
         }
         return order.addRead(
                 context.getSeenPosition(),

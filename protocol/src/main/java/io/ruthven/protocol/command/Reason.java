@@ -94,6 +94,8 @@ public enum Reason {
             FORBIDDEN),
     TOO_MANY_ATTRIBUTES("a cluster has at most 16 attribute names for accounts, and 16 for instruments", MALFORMED),
     ATTRIBUTE_NAME_TAKEN("accounts and instruments cannot have attributes of the same name", CONTENTS_DIFFER),
+    NO_SHARD_SERVER(
+            "the names of accounts are on shard servers, and one of their slices has no serving copy", NO_QUORUM),
     ;
 
     private static final Reason[] VALUES = values();

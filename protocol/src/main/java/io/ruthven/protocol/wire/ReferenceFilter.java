@@ -23,6 +23,9 @@ import java.util.stream.Collectors;
  * @param includesNumericNames also selects every entry whose name could be mistaken for an ID
  */
 public record ReferenceFilter(Table table, List<String> keys, boolean includesNumericNames) {
+    /** The voters of a sharded cluster answer this themselves while it selects nothing. */
+    public static final ReferenceFilter NUMERIC_ACCOUNTS = new ReferenceFilter(Table.ACCOUNTS, List.of(), true);
+
     private static final int MAX_ID_LENGTH = 10;
 
     void encode(ByteWriter writer) {

@@ -348,7 +348,7 @@ public final class Catalogs {
             writer.writeBoolean(shards != null);
             if (shards != null) {
                 shards.encode(writer);
-                reference.getAccountIds().encode(writer);
+                reference.encodeAccountSummary(writer);
             }
         }
     }
@@ -380,7 +380,7 @@ public final class Catalogs {
         if (log.hasFeature(Feature.SHARD_SERVERS) && reader.readBoolean()) {
             catalogs.shards = ShardCatalog.decode(reader);
             catalogs.reference.discardAccounts();
-            catalogs.reference.getAccountIds().decode(reader);
+            catalogs.reference.decodeAccountSummary(reader);
         }
         catalogs.recentCountAtCheckpoint = catalogs.getRecentCount();
         if (log.getVersion() == 1) {

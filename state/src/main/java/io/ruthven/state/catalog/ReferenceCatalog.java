@@ -11,6 +11,7 @@ import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.IdBlock;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Split;
+import io.ruthven.protocol.wire.ReferenceFilter;
 import io.ruthven.rows.collection.IdBitmap;
 import io.ruthven.rows.collection.PackedMap;
 import io.ruthven.rows.collection.PersistentMap;
@@ -29,6 +30,9 @@ public final class ReferenceCatalog {
 
     private PackedMap<Instrument> instruments;
     private final IdBitmap accountIds;
+
+    /** Whether any account has ever had a name of digits. Only the checkpoint of a sharded cluster keeps it. */
+    private boolean mayHaveNumericName;
 
     /** Null once shard servers hold the accounts, of which 50 million would take 2 GB here. */
     private @Nullable PackedMap<Account> accounts;
@@ -66,6 +70,7 @@ public final class ReferenceCatalog {
     private ReferenceCatalog(ReferenceCatalog original) {
         instruments = original.instruments;
         accountIds = original.accountIds.copy();
+        mayHaveNumericName = original.mayHaveNumericName;
         accounts = original.accounts;
         accountsVersion = original.accountsVersion;
         attributes = original.attributes;
@@ -131,8 +136,25 @@ public final class ReferenceCatalog {
         return requireAccounts().get(accountId);
     }
 
+    /** Requires a sharded cluster. */
+    public boolean mayHaveNumericName() {
+        return mayHaveNumericName;
+    }
+
+    /** Writes what the voters of a sharded cluster know of the accounts. */
+    void encodeAccountSummary(ByteWriter writer) {
+        accountIds.encode(writer);
+        writer.writeBoolean(mayHaveNumericName);
+    }
+
+    void decodeAccountSummary(ByteReader reader) {
+        accountIds.decode(reader);
+        mayHaveNumericName = reader.readBoolean();
+    }
+
     public void putAccount(Account account) {
         accountIds.addId(account.id());
+        mayHaveNumericName |= ReferenceFilter.isNumeric(account.name());
         PackedMap<Account> previous = accounts;
         accounts = previous == null ? null : previous.put(account.id(), account);
         if (previous == null || !previous.equals(accounts)) {

@@ -20,6 +20,7 @@ import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.ReadBarrier;
+import io.ruthven.protocol.wire.ReferenceFilter;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Responder;
@@ -130,7 +131,12 @@ public final class QueryService {
     private void answerQuery(Query query, Responder responder) {
         AnswerChannel channel = new AnswerChannel(applier.getWatermark(), responder, workers);
         Consumer<byte[]> onAnswer = channel::sendLastFragment;
-        if (readsRows(query) && applier.getState().isSharded()) {
+        if (query instanceof Query.Lookup lookup
+                && lookup.filter().equals(ReferenceFilter.NUMERIC_ACCOUNTS)
+                && applier.getState().isSharded()
+                && !applier.getState().getReferenceData().mayHaveNumericName()) {
+            onAnswer.accept(new ByteWriter().writeVarLong(0).toByteArray());
+        } else if (readsRows(query) && applier.getState().isSharded()) {
             responder.fail(
                     ErrorCode.FAILED_PRECONDITION,
                     "the rows are on shard servers; reading them needs a client of release 0.4.0 or later, with the "
