@@ -36,6 +36,7 @@
     <module>cli</module>
     <module>simulator</module>
     <module>fault-tests</module>
+    <module>monitor-tests</module>
     <module>kafka-tests</module>
     <module>tables-tests</module>
   </modules>

@@ -20,8 +20,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Chromium with the screen of a phone, driven through WebDriver. */
-final class Browser implements AutoCloseable {
-    static final int WIDTH_PIXELS = 360;
+public final class Browser implements AutoCloseable {
+    public static final int WIDTH_PIXELS = 360;
 
     private final HttpClient client =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -29,7 +29,7 @@ final class Browser implements AutoCloseable {
     private Process driver;
     private String sessionUrl;
 
-    Browser(Path home) {
+    public Browser(Path home) {
         this.home = home;
     }
 
@@ -44,18 +44,24 @@ final class Browser implements AutoCloseable {
                     "//",
                     "//admin:" + Files.readString(files.getTokenFile("admin")).strip() + "@");
         }
-        startSession();
+        openPage(url);
+    }
+
+    public void openPage(String url) throws Exception {
+        if (driver == null) {
+            startSession();
+        }
         sendCommand("/url", Map.of("url", url));
     }
 
-    String evaluateScript(String expression) throws Exception {
+    public String evaluateScript(String expression) throws Exception {
         return sendCommand(
                         "/execute/sync",
                         Map.of("script", "return String(await (" + expression + "))", "args", List.of()))
                 .asString();
     }
 
-    void waitForText(String selector, String expected) throws Exception {
+    public void waitForText(String selector, String expected) throws Exception {
         String expression = "document.querySelector('" + selector + "')?.innerText";
         for (int attempt = 0; attempt < 600 && !evaluateScript(expression).contains(expected); attempt++) {
             Thread.sleep(50);
@@ -63,12 +69,12 @@ final class Browser implements AutoCloseable {
         assertThat(evaluateScript(expression)).contains(expected);
     }
 
-    void clickElement(String selector) throws Exception {
+    public void clickElement(String selector) throws Exception {
         sendCommand(findElement(selector) + "/click", Map.of());
     }
 
     /** Replaces the text of an input, and presses Enter. */
-    void submitText(String selector, String text) throws Exception {
+    public void submitText(String selector, String text) throws Exception {
         sendCommand(findElement(selector) + "/clear", Map.of());
         sendCommand(findElement(selector) + "/value", Map.of("text", text + "\n"));
     }
