@@ -39,7 +39,7 @@ public abstract class BenchmarkCommand extends BaseCommand {
         }
     }
 
-    private void printResults(BenchmarkResults figures) {
+    protected final void printResults(BenchmarkResults figures) {
         printResult(toJson(figures), out -> out.print(figures.formatText()));
     }
 

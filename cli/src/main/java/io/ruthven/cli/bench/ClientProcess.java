@@ -18,7 +18,7 @@ final class ClientProcess {
 
     ClientProcess(Path configFile, String... arguments) {
         description = "ruthven " + String.join(" ", arguments);
-        List<String> command = JavaCommandLine.createCommand("batch", List.of());
+        List<String> command = JavaCommandLine.createCommand(arguments[0].equals("monitor") ? "monitor" : "batch", List.of());
         command.addAll(List.of(arguments));
         command.addAll(List.of("--json", "--config", configFile.toString()));
         ProcessBuilder builder = new ProcessBuilder(command).redirectError(Redirect.INHERIT);
@@ -37,6 +37,20 @@ final class ClientProcess {
         if (exitStatus != 0) {
             throw new VerificationException("'" + description + "' exited with status " + exitStatus);
         }
+    }
+
+    /** Returns the first printed object of a command that keeps running. */
+    JsonNode readFirstResult() throws IOException {
+        String line = process.inputReader().readLine();
+        JsonNode result = line == null ? null : JsonMapper.shared().readTree(line);
+        if (result == null || result.has("error")) {
+            throw new VerificationException("'" + description + "' failed: " + line);
+        }
+        return result;
+    }
+
+    ProcessHandle getHandle() {
+        return process.toHandle();
     }
 
     void waitForSuccess() {

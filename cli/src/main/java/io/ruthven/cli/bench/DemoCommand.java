@@ -1,5 +1,7 @@
 package io.ruthven.cli.bench;
 
+import io.ruthven.loadgen.run.Period;
+import picocli.CommandLine.Option;
 import io.ruthven.cli.local.LocalCluster;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
@@ -26,6 +28,12 @@ public final class DemoCommand extends BenchmarkCommand {
     private static final int FULL_SIZE_MIN_CORES = 16;
     private static final long FULL_SIZE_MIN_HEAP_BYTES = 4L << 30;
 
+    @Option(names = "--shards", paramLabel = "K", description = "Use K shard servers, and also kill one of them.")
+    private int shardCount;
+
+    @Option(names = "--monitor", description = "Then keep trading with live marks, and serve the monitor's page.")
+    private boolean showsMonitor;
+
     @Mixin
     private ReportOptions reportOptions;
 
@@ -33,21 +41,43 @@ public final class DemoCommand extends BenchmarkCommand {
     protected BenchmarkResults runBenchmark() throws IOException {
         try (TemporaryDirectory directory =
                 new TemporaryDirectory(TemporaryDirectory.getDefaultParent(), "ruthven-demo-")) {
-            printMessage("Starting 3 replica processes in " + directory.getPath());
-            LocalCluster cluster = new TemporaryClusterOptions().startCluster(directory);
+            printMessage("Starting 3 replica processes" + (shardCount == 0 ? "" : " and " + shardCount + " shard servers") + " in " + directory.getPath());
+            LocalCluster cluster = TemporaryClusterOptions.ofShards(shardCount).startCluster(directory);
             RuthvenClient client = RuthvenClient.connect(cluster.getConfigFile());
+            BenchmarkResults figures;
+            Book book;
             try (RuthvenTarget target = new RuthvenTarget(client, new LocalClusterReplicas(cluster), Consumers.SINGLE);
                     MainJob job = new MainJob(target, chooseSettings(), this::printMessage)) {
                 job.loadBook();
-                BenchmarkResults figures = RiskWatchScenario.runRiskWatch(
+                figures = RiskWatchScenario.runRiskWatch(
                         job,
                         cluster.getConfigFile(),
                         TemporaryDirectory.getDefaultParent(),
-                        () -> LatencyScenarios.measureFailover(job, Fault.KILL));
+                        () -> measureFailures(job, cluster));
                 reportOptions.writeReports("ruthven demo", job.getChartData(), figures);
-                return figures;
+                book = job.getGenerator().getBook();
             }
+            if (showsMonitor) {
+                printResults(figures);
+                MonitorDemo.runUntilInterrupted(cluster, book, directory, this::printMessage);
+            }
+            return figures;
         }
+    }
+
+    /** Kills a shard server, if there is one, after a quarter of the period, and the leader after half of it. */
+    private static Period measureFailures(MainJob job, LocalCluster cluster) {
+        long shardFailureNs = System.nanoTime() + job.getSettings().duration().toNanos() / 4;
+        Thread killer = job.getSupervisor().startTask("shard-failure", () -> {
+            if (!cluster.getShardIds().isEmpty()) {
+                job.getSupervisor().sleepUntil(shardFailureNs);
+                job.markEvent("shard server killed");
+                cluster.getReplica(cluster.getShardIds().get(0)).kill();
+            }
+        });
+        Period period = LatencyScenarios.measureFailover(job, Fault.KILL);
+        job.getSupervisor().joinTask(killer);
+        return period;
     }
 
     /** Returns the main job on a large machine, and a tenth of its rows and rate on any other. */

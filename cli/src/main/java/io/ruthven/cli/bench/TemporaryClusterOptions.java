@@ -29,6 +29,12 @@ final class TemporaryClusterOptions {
     @Option(names = "--jvm-option", paramLabel = "OPTION", description = "Pass an option to the JVMs of its replicas.")
     private List<String> jvmOptions = new ArrayList<>();
 
+    static TemporaryClusterOptions ofShards(int shardCount) {
+        TemporaryClusterOptions options = new TemporaryClusterOptions();
+        options.shardCount = shardCount;
+        return options;
+    }
+
     boolean hasOverrides() {
         return !createSettings().equals(LocalClusterSettings.DEFAULT);
     }

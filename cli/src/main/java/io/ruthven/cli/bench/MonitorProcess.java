@@ -1,0 +1,103 @@
+package io.ruthven.cli.bench;
+
+import java.nio.file.Files;
+import java.io.IOException;
+import java.io.InputStream;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.JsonNode;
+import java.util.List;
+import io.ruthven.client.file.OutputFile;
+import java.nio.file.Path;
+import java.util.function.Predicate;
+import java.nio.charset.StandardCharsets;
+import io.ruthven.loadgen.run.Supervisor;
+import java.net.URI;
+import java.io.UncheckedIOException;
+
+import java.util.function.DoubleSupplier;
+import java.net.Proxy;
+/** {@code ruthven monitor} in its own JVM, with limits that are derived from its figures. */
+final class MonitorProcess {
+    private final Path limitsFile;
+    private final Supervisor supervisor;
+    private final ClientProcess process;
+    private final StringBuilder limits = new StringBuilder("scope,key,measure,warning,limit\n");
+    private final URI url;
+    private int limitCount;
+
+    /** Returns once the monitor has loaded the book. It has no limits, and is killed when {@code directory} is closed. */
+    MonitorProcess(Path configFile, TemporaryDirectory directory, Supervisor supervisor) throws IOException {
+        this.supervisor = supervisor;
+        limitsFile = Files.writeString(directory.getPath().resolve("limits.csv"), limits);
+        process = new ClientProcess(configFile, "monitor", "--limits=" + limitsFile, "--listen=127.0.0.1:0");
+        directory.addStopAction(process::killProcess);
+        url = URI.create(process.readFirstResult().get("url").asString());
+    }
+
+    URI getUrl() {
+        return url;
+    }
+
+    Path getLimitsFile() {
+        return limitsFile;
+    }
+
+    ProcessHandle getHandle() {
+        return process.getHandle();
+    }
+
+    int getLimitCount() {
+        return limitCount;
+    }
+
+    InputStream openStream(String path) {
+        try {
+            return url.resolve(path).toURL().openConnection(Proxy.NO_PROXY).getInputStream();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    JsonNode getJson(String path) {
+        return JsonMapper.shared().readTree(openStream(path));
+    }
+
+    /** Waits for a summary of the book that satisfies {@code condition}, and returns it. */
+    JsonNode waitForBook(String description, Predicate<JsonNode> condition) {
+        supervisor.waitUntil(description, () -> condition.test(getJson("v1/status").path("book")));
+        return getJson("v1/status").get("book");
+    }
+
+    /**
+     * Limits the gross and net exposure of each value of {@code scope}, and for the largest {@code lossLimitCount} also the day's loss.
+     *
+     * @param headroom gives the ratio of a limit to the current figure
+     */
+    void addLimits(String scope, int lossLimitCount, DoubleSupplier headroom) {
+        boolean isFirm = scope.equals("firm");
+        JsonNode answer = getJson(isFirm ? "v1/figures" : "v1/figures?count=100000&group_by=" + scope);
+        int index = 0;
+        for (JsonNode group : isFirm ? List.of(answer.get("total")) : answer.get("groups")) {
+            String prefix = scope + "," + group.path("key").path(scope).asString("");
+            double gross = group.get("gross_exposure").asDouble();
+            addLimit(prefix, "gross_exposure", gross * headroom.getAsDouble());
+            addLimit(prefix, "net_exposure", Math.abs(group.get("net_exposure").asDouble()) * headroom.getAsDouble());
+            if (index++ < lossLimitCount) {
+                addLimit(prefix, "daily_loss", gross * 0.001 * headroom.getAsDouble());
+            }
+        }
+    }
+
+    /** Replaces the limits file, and waits until the monitor has it. */
+    void applyLimits() throws IOException {
+        OutputFile.writeFile(limitsFile, output -> output.write(limits.toString().getBytes(StandardCharsets.UTF_8)));
+        waitForBook(
+                "the monitor's limits",
+                book -> book.path("limit_counts").valueStream().mapToInt(JsonNode::asInt).sum() == limitCount);
+    }
+
+    private void addLimit(String prefix, String measure, double level) {
+        limits.append("%s,%s,%d,%d\n".formatted(prefix, measure, Math.round(0.98 * level), Math.round(level)));
+        limitCount++;
+    }
+}
