@@ -18,7 +18,8 @@ final class ClientProcess {
 
     ClientProcess(Path configFile, String... arguments) {
         description = "ruthven " + String.join(" ", arguments);
-        List<String> command = JavaCommandLine.createCommand(arguments[0].equals("monitor") ? "monitor" : "batch", List.of());
+        List<String> command =
+                JavaCommandLine.createCommand(arguments[0].equals("monitor") ? "monitor" : "batch", List.of());
         command.addAll(List.of(arguments));
         command.addAll(List.of("--json", "--config", configFile.toString()));
         ProcessBuilder builder = new ProcessBuilder(command).redirectError(Redirect.INHERIT);

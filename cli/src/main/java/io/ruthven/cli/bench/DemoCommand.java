@@ -1,7 +1,5 @@
 package io.ruthven.cli.bench;
 
-import io.ruthven.loadgen.run.Period;
-import picocli.CommandLine.Option;
 import io.ruthven.cli.local.LocalCluster;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
@@ -10,6 +8,7 @@ import io.ruthven.loadgen.cluster.RuthvenTarget;
 import io.ruthven.loadgen.report.BenchmarkResults;
 import io.ruthven.loadgen.run.JobSettings;
 import io.ruthven.loadgen.run.MainJob;
+import io.ruthven.loadgen.run.Period;
 import io.ruthven.loadgen.scenario.Fault;
 import io.ruthven.loadgen.scenario.LatencyScenarios;
 import io.ruthven.loadgen.traffic.Traffic;
@@ -21,6 +20,7 @@ import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** Runs the main job with a leader failure on a temporary cluster, at a size that fits the machine. */
 @Command(name = "demo", description = "Run a temporary cluster under load, kill its leader and verify every answer.")
@@ -41,7 +41,8 @@ public final class DemoCommand extends BenchmarkCommand {
     protected BenchmarkResults runBenchmark() throws IOException {
         try (TemporaryDirectory directory =
                 new TemporaryDirectory(TemporaryDirectory.getDefaultParent(), "ruthven-demo-")) {
-            printMessage("Starting 3 replica processes" + (shardCount == 0 ? "" : " and " + shardCount + " shard servers") + " in " + directory.getPath());
+            printMessage("Starting 3 replica processes"
+                    + (shardCount == 0 ? "" : " and " + shardCount + " shard servers") + " in " + directory.getPath());
             LocalCluster cluster = TemporaryClusterOptions.ofShards(shardCount).startCluster(directory);
             RuthvenClient client = RuthvenClient.connect(cluster.getConfigFile());
             BenchmarkResults figures;

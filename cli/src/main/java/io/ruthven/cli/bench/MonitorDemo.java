@@ -1,17 +1,17 @@
 package io.ruthven.cli.bench;
 
-import java.util.function.Consumer;
+import io.ruthven.cli.local.LocalCluster;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.loadgen.cluster.Market;
+import io.ruthven.loadgen.run.Supervisor;
+import io.ruthven.loadgen.workload.Book;
 import java.io.IOException;
 import java.util.List;
-import io.ruthven.cli.local.LocalCluster;
-import java.util.concurrent.locks.LockSupport;
-import io.ruthven.loadgen.cluster.Market;
-import io.ruthven.client.RuthvenClient;
 import java.util.SplittableRandom;
-import io.ruthven.loadgen.run.Supervisor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 
-import io.ruthven.loadgen.workload.Book;
 /** Keeps the cluster of the demo trading at a low rate, with a monitor, until the process is interrupted. */
 final class MonitorDemo {
     private static final int STEPS_PER_SECOND = 10;
@@ -21,7 +21,8 @@ final class MonitorDemo {
 
     private MonitorDemo() {}
 
-    static void runUntilInterrupted(LocalCluster cluster, Book book, TemporaryDirectory directory, Consumer<String> progress)
+    static void runUntilInterrupted(
+            LocalCluster cluster, Book book, TemporaryDirectory directory, Consumer<String> progress)
             throws IOException {
         progress.accept("Restarting the killed processes, and starting the monitor");
         cluster.start();
@@ -34,7 +35,8 @@ final class MonitorDemo {
             Supervisor supervisor = new Supervisor(client.getSettings().timeout());
             MonitorProcess monitor = new MonitorProcess(cluster.getConfigFile(), directory, supervisor);
             for (String scope : List.of("firm", "desk", "legal_entity", "sector")) {
-                monitor.addLimits(scope, scope.equals("sector") ? 0 : Integer.MAX_VALUE, () -> random.nextDouble(0.99, 1.3));
+                monitor.addLimits(
+                        scope, scope.equals("sector") ? 0 : Integer.MAX_VALUE, () -> random.nextDouble(0.99, 1.3));
             }
             monitor.addLimits("account_name", 0, () -> random.nextDouble(1, 4));
             monitor.applyLimits();

@@ -1,21 +1,21 @@
 package io.ruthven.cli.bench;
 
-import java.nio.file.Files;
+import io.ruthven.client.file.OutputFile;
+import io.ruthven.loadgen.run.Supervisor;
 import java.io.IOException;
 import java.io.InputStream;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.JsonNode;
-import java.util.List;
-import io.ruthven.client.file.OutputFile;
-import java.nio.file.Path;
-import java.util.function.Predicate;
-import java.nio.charset.StandardCharsets;
-import io.ruthven.loadgen.run.Supervisor;
-import java.net.URI;
 import java.io.UncheckedIOException;
-
-import java.util.function.DoubleSupplier;
 import java.net.Proxy;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.DoubleSupplier;
+import java.util.function.Predicate;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
 /** {@code ruthven monitor} in its own JVM, with limits that are derived from its figures. */
 final class MonitorProcess {
     private final Path limitsFile;
@@ -64,7 +64,8 @@ final class MonitorProcess {
 
     /** Waits for a summary of the book that satisfies {@code condition}, and returns it. */
     JsonNode waitForBook(String description, Predicate<JsonNode> condition) {
-        supervisor.waitUntil(description, () -> condition.test(getJson("v1/status").path("book")));
+        supervisor.waitUntil(
+                description, () -> condition.test(getJson("v1/status").path("book")));
         return getJson("v1/status").get("book");
     }
 
@@ -90,10 +91,15 @@ final class MonitorProcess {
 
     /** Replaces the limits file, and waits until the monitor has it. */
     void applyLimits() throws IOException {
-        OutputFile.writeFile(limitsFile, output -> output.write(limits.toString().getBytes(StandardCharsets.UTF_8)));
+        OutputFile.writeFile(
+                limitsFile, output -> output.write(limits.toString().getBytes(StandardCharsets.UTF_8)));
         waitForBook(
                 "the monitor's limits",
-                book -> book.path("limit_counts").valueStream().mapToInt(JsonNode::asInt).sum() == limitCount);
+                book -> book.path("limit_counts")
+                                .valueStream()
+                                .mapToInt(JsonNode::asInt)
+                                .sum()
+                        == limitCount);
     }
 
     private void addLimit(String prefix, String measure, double level) {

@@ -1,34 +1,34 @@
 package io.ruthven.cli.bench;
 
-import io.ruthven.loadgen.report.BenchmarkResults;
-import java.math.BigDecimal;
-import java.io.BufferedReader;
-import java.util.stream.Collectors;
-import java.util.concurrent.ConcurrentHashMap;
-import io.ruthven.loadgen.measure.CpuMeter;
-import java.io.IOException;
-import java.io.InputStreamReader;
-import java.util.stream.IntStream;
-import tools.jackson.databind.JsonNode;
-import java.util.List;
-import java.util.stream.LongStream;
-import io.ruthven.loadgen.run.MainJob;
-import java.util.Map;
-import io.ruthven.loadgen.cluster.Market;
-import java.util.Objects;
-import java.nio.file.Path;
 import io.ruthven.client.RuthvenClient;
-import java.util.Set;
-import java.util.SplittableRandom;
-import java.nio.charset.StandardCharsets;
-import io.ruthven.loadgen.run.Supervisor;
-import java.io.UncheckedIOException;
-import io.ruthven.loadgen.verify.VerificationException;
-
-import java.util.function.DoubleSupplier;
+import io.ruthven.loadgen.cluster.Market;
+import io.ruthven.loadgen.measure.CpuMeter;
 import io.ruthven.loadgen.measure.Interval;
 import io.ruthven.loadgen.measure.Timeline;
+import io.ruthven.loadgen.report.BenchmarkResults;
+import io.ruthven.loadgen.run.MainJob;
 import io.ruthven.loadgen.run.Period;
+import io.ruthven.loadgen.run.Supervisor;
+import io.ruthven.loadgen.verify.VerificationException;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.DoubleSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import tools.jackson.databind.JsonNode;
+
 /**
  * Runs the monitor beside the main job, with 100,000 limits and all marks changing every second. It times each event from the
  * scheduled send of its fill, or from the acknowledgement of its marks, until a subscriber has read it.
@@ -67,7 +67,8 @@ final class MonitorScenario {
     static BenchmarkResults runMonitor(MainJob job, Path configFile, Path parentDirectory) throws IOException {
         try (TemporaryDirectory directory = new TemporaryDirectory(parentDirectory, "ruthven-monitor-");
                 RuthvenClient client = RuthvenClient.connect(configFile)) {
-            Market market = new Market(client, job.getGenerator().getBook(), job.getSettings().seed());
+            Market market = new Market(
+                    client, job.getGenerator().getBook(), job.getSettings().seed());
             job.reportProgress("Loading attributes");
             market.loadAttributes();
             if (hasEndOfDay(job)) {
@@ -89,15 +90,21 @@ final class MonitorScenario {
     private BenchmarkResults measureEvents() throws IOException {
         Supervisor supervisor = job.getSupervisor();
         installLimits();
-        job.getGenerator().getVerifier().setFillObserver((position, scheduledNs, quantity) ->
-                fillTimePages.computeIfAbsent(position / POSITIONS_PER_PAGE, page -> new long[POSITIONS_PER_PAGE])[
+        job.getGenerator()
+                .getVerifier()
+                .setFillObserver((position, scheduledNs, quantity) -> fillTimePages
+                        .computeIfAbsent(position / POSITIONS_PER_PAGE, page -> new long[POSITIONS_PER_PAGE])[
                         (int) (position % POSITIONS_PER_PAGE)] = scheduledNs);
         Thread subscriber = supervisor.startTask("monitor-events", this::readEvents);
         List<Thread> tasks = List.of(
-                supervisor.startTask("marks", () -> repeatEverySecond(() -> marksTimesByPosition.put(market.moveMarks(), System.nanoTime()))),
+                supervisor.startTask(
+                        "marks",
+                        () -> repeatEverySecond(() -> marksTimesByPosition.put(market.moveMarks(), System.nanoTime()))),
                 // The reads of one open page.
-                supervisor.startTask("monitor-page", () -> repeatEverySecond(
-                        () -> List.of("v1/status", "v1/limits", "v1/figures?group_by=desk").forEach(monitor::getJson))));
+                supervisor.startTask(
+                        "monitor-page",
+                        () -> repeatEverySecond(() -> List.of("v1/status", "v1/limits", "v1/figures?group_by=desk")
+                                .forEach(monitor::getJson))));
         job.warmUp();
         CpuMeter meter = new CpuMeter(List.of(monitor.getHandle()));
         Period period = job.measurePeriod("the monitor beside the main job");
@@ -115,7 +122,9 @@ final class MonitorScenario {
     /** The levels are near the figures, so that fills and marks keep crossing them. */
     private void installLimits() throws IOException {
         if (hasEndOfDay(job)) {
-            monitor.waitForBook("the baseline", book -> book.path("profit_since_eod_unavailable").isNull());
+            monitor.waitForBook(
+                    "the baseline",
+                    book -> book.path("profit_since_eod_unavailable").isNull());
         }
         SplittableRandom random = new SplittableRandom(job.getSettings().seed());
         DoubleSupplier headroom = () -> random.nextDouble(1, 1.5);
@@ -130,13 +139,16 @@ final class MonitorScenario {
     }
 
     private void repeatEverySecond(Runnable task) {
-        for (long dueNs = System.nanoTime(); job.getSupervisor().sleepUntil(dueNs, () -> isStopped) && !isStopped; dueNs += TICK_INTERVAL_NS) {
+        for (long dueNs = System.nanoTime();
+                job.getSupervisor().sleepUntil(dueNs, () -> isStopped) && !isStopped;
+                dueNs += TICK_INTERVAL_NS) {
             task.run();
         }
     }
 
     private void readEvents() {
-        try (BufferedReader lines = new BufferedReader(new InputStreamReader(monitor.openStream("v1/events"), StandardCharsets.UTF_8))) {
+        try (BufferedReader lines =
+                new BufferedReader(new InputStreamReader(monitor.openStream("v1/events"), StandardCharsets.UTF_8))) {
             int snapshotCount = 0;
             for (String line; (line = lines.readLine()) != null; ) {
                 if (line.startsWith(EVENT_PREFIX)) {
@@ -156,7 +168,8 @@ final class MonitorScenario {
     /** The model has the frozen marks. */
     private void checkProfit(BigDecimal expected) {
         long position = market.restoreMarks();
-        JsonNode book = monitor.waitForBook("the last marks", summary -> summary.path("position").asLong(0) >= position);
+        JsonNode book = monitor.waitForBook(
+                "the last marks", summary -> summary.path("position").asLong(0) >= position);
         BigDecimal profit = new BigDecimal(book.at("/firm/profit").asString());
         if (profit.compareTo(expected) != 0) {
             throw new VerificationException("expected the monitor's profit to be " + expected + ", found " + profit);

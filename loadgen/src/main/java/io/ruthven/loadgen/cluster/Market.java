@@ -1,34 +1,35 @@
 package io.ruthven.loadgen.cluster;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import io.ruthven.client.ReferenceDataLoader;
+import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.load.AttributeLoader;
+import io.ruthven.loadgen.verify.VerificationException;
+import io.ruthven.loadgen.workload.Book;
 import io.ruthven.protocol.command.AttributeOwner;
-import java.math.BigDecimal;
-import java.util.concurrent.CompletableFuture;
-import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
 import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.command.MarksVersion;
 import io.ruthven.protocol.command.PinEndOfDay;
-import io.ruthven.client.ReferenceDataLoader;
 import io.ruthven.protocol.command.Result;
-import io.ruthven.client.RuthvenClient;
+import io.ruthven.protocol.cut.CutRoot;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
-import io.ruthven.loadgen.verify.VerificationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
-import io.ruthven.loadgen.workload.Book;
 /** What the monitor needs beyond the main job: attributes, an end of day and marks that move. Not thread-safe. */
 public final class Market {
     /** The number of values of the attribute {@code client}. */
     public static final int CLIENT_COUNT = 50_000;
 
-    private static final List<String> ENTITIES = List.of("Hale London", "Hale New York", "Hale Singapore", "Hale Zurich");
+    private static final List<String> ENTITIES =
+            List.of("Hale London", "Hale New York", "Hale Singapore", "Hale Zurich");
     private static final List<String> SECTORS =
             List.of("Banks", "Energy", "Health", "Industry", "Materials", "Retail", "Technology", "Utilities");
 
@@ -53,24 +54,30 @@ public final class Market {
     }
 
     public void loadAttributes() {
-        AttributeLoader accounts = new AttributeLoader(client, AttributeOwner.ACCOUNT, List.of("legal_entity", "client"));
+        AttributeLoader accounts =
+                new AttributeLoader(client, AttributeOwner.ACCOUNT, List.of("legal_entity", "client"));
         for (int index = 0; index < book.getSize().accountCount(); index++) {
             accounts.setAttributes(
                     book.getAccountId(index),
-                    Map.of("legal_entity", ENTITIES.get(random.nextInt(ENTITIES.size())), "client", "C" + index % CLIENT_COUNT));
+                    Map.of(
+                            "legal_entity",
+                            ENTITIES.get(random.nextInt(ENTITIES.size())),
+                            "client",
+                            "C" + index % CLIENT_COUNT));
         }
         accounts.finish();
         AttributeLoader instruments = new AttributeLoader(client, AttributeOwner.INSTRUMENT, List.of("sector"));
         for (int index = 0; index < marks.length; index++) {
-            instruments.setAttributes(book.getInstrumentId(index), Map.of("sector", SECTORS.get(random.nextInt(SECTORS.size()))));
+            instruments.setAttributes(
+                    book.getInstrumentId(index), Map.of("sector", SECTORS.get(random.nextInt(SECTORS.size()))));
         }
         instruments.finish();
     }
 
     /** Pins the cut from which the day's profit counts, without an extract. The date stays open. */
     public void pinEndOfDay() {
-        requireApplied(client.submit(
-                new PinEndOfDay(Book.TRADE_DATE, "market-close", "", CutRoot.FORMAT_VERSION, false, /* confirmed= */ true)));
+        requireApplied(client.submit(new PinEndOfDay(
+                Book.TRADE_DATE, "market-close", "", CutRoot.FORMAT_VERSION, false, /* confirmed= */ true)));
     }
 
     /** Changes every mark, and returns the position of the new live version. */
@@ -108,9 +115,11 @@ public final class Market {
 
     private long loadMarks() {
         List<Mark> version = IntStream.range(0, marks.length)
-                .mapToObj(index -> new Mark(book.getInstrumentId(index), BigDecimal.valueOf(marks[index], Book.PRICE_SCALE)))
+                .mapToObj(index ->
+                        new Mark(book.getInstrumentId(index), BigDecimal.valueOf(marks[index], Book.PRICE_SCALE)))
                 .toList();
-        return requireApplied(ReferenceDataLoader.loadMarks(client, MarksVersion.of("tick-" + ++commandCount, version, List.of())));
+        return requireApplied(
+                ReferenceDataLoader.loadMarks(client, MarksVersion.of("tick-" + ++commandCount, version, List.of())));
     }
 
     private static long requireApplied(CompletableFuture<Result> call) {

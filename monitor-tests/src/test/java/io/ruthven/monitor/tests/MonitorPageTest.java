@@ -1,20 +1,19 @@
 package io.ruthven.monitor.tests;
 
-import java.math.BigDecimal;
-import io.ruthven.protocol.command.Cancel;
-import io.ruthven.protocol.command.Execution;
-import java.nio.file.Files;
-import io.ruthven.protocol.command.Fill;
-import io.ruthven.protocol.command.FillId;
-import java.time.LocalDate;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.http.Browser;
+import io.ruthven.protocol.command.Cancel;
+import io.ruthven.protocol.command.Execution;
+import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.FillId;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(180)
 class MonitorPageTest {
@@ -29,7 +28,13 @@ class MonitorPageTest {
         try (SmallBook book = new SmallBook(directory);
                 Browser browser = new Browser(browserHome)) {
             book.applyCommand(book.createFill(1, 1, 10));
-            book.cluster.runJson("eod", "--trade-date", SmallBook.TRADE_DATE, "--output-directory", directory.resolve("eod"), "--confirm");
+            book.cluster.runJson(
+                    "eod",
+                    "--trade-date",
+                    SmallBook.TRADE_DATE,
+                    "--output-directory",
+                    directory.resolve("eod"),
+                    "--confirm");
             String limits = "scope,key,measure,limit,name\ndesk," + SmallBook.DESK + ",daily_loss,500,<u>loss</u>\n";
             Path limitsFile = book.cluster.writeCsv("limits", limits);
             try (RunningMonitor monitor = new RunningMonitor(book.cluster, "--limits", limitsFile)) {
@@ -41,13 +46,16 @@ class MonitorPageTest {
                 checkDrillDown(book, browser);
 
                 Files.writeString(limitsFile, limits + "desk,<s>x</s>,daily_loss,1,\n");
-                browser.waitForText("#limits-error", "line 3, field key, value \"<s>x</s>\"");
-                assertThat(browser.evaluateScript("document.querySelectorAll('img, b, i, u, s').length")).isEqualTo("0");
-                assertThat(browser.evaluateScript("document.documentElement.scrollWidth")).isEqualTo(Integer.toString(Browser.WIDTH_PIXELS));
+                browser.waitForText("#limits-error", "line 3, field key, value '<s>x</s>'");
+                assertThat(browser.evaluateScript("document.querySelectorAll('img, b, i, u, s').length"))
+                        .isEqualTo("0");
+                assertThat(browser.evaluateScript("document.documentElement.scrollWidth"))
+                        .isEqualTo(Integer.toString(Browser.WIDTH_PIXELS));
 
                 book.cluster.getCluster().kill();
                 browser.waitForText("#detail", "Cluster lost");
-                assertThat(browser.evaluateScript("getComputedStyle(document.querySelector('main')).opacity")).isEqualTo("0.4");
+                assertThat(browser.evaluateScript("getComputedStyle(document.querySelector('main')).opacity"))
+                        .isEqualTo("0.4");
             }
             browser.waitForText("#detail", "Monitor unreachable");
         }
@@ -66,7 +74,8 @@ class MonitorPageTest {
         browser.waitForText("#limits", "<u>loss</u>");
         browser.waitForText("#groups", SmallBook.DESK + "\t-900.00\t-900.00\t2,500.00\t-500.00\t2");
         RunningMonitor.waitUntil(() -> readChartLabels(browser), labels -> labels.contains("-900"));
-        assertThat(browser.evaluateScript("document.querySelector('#chart-title').innerText")).isEqualTo("Day's profit");
+        assertThat(browser.evaluateScript("document.querySelector('#chart-title').innerText"))
+                .isEqualTo("Day's profit");
 
         browser.clickElement("#group-by option[value=sector]");
         browser.waitForText("#groups", "Energy\t–\t0.00\t1,000.00");

@@ -1,43 +1,43 @@
 package io.ruthven.monitor.tests;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Adjustment;
-import java.util.ArrayList;
 import io.ruthven.protocol.command.AttributeOwner;
-import java.math.BigDecimal;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Command;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.ExchangeRate;
 import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
-import java.util.HashMap;
 import io.ruthven.protocol.command.Instrument;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.time.LocalDate;
-import java.util.Map;
 import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.command.MarksVersion;
-import java.time.OffsetDateTime;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
-import java.util.Random;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Reversal;
-import io.ruthven.client.RuthvenClient;
-import java.util.Set;
 import io.ruthven.protocol.command.SetAttributes;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.command.Transfer;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
-
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
 /** Seeded bookings and reference data of every kind that changes a figure of the monitor. */
 final class RandomBook {
@@ -75,8 +75,23 @@ final class RandomBook {
         for (int index = 0; index < count; index++) {
             switch (random.nextInt(40)) {
                 case 0, 1, 2 -> amendFill();
-                case 3, 4 -> submitCommand(new Transfer(createBackOfficeId(), 1, random.nextInt(2, accountCount + 1), pickInstrument(), pickQuantity(), pickPrice(), "test"));
-                case 5 -> submitCommand(new Adjustment(createBackOfficeId(), pickAccount(), 1, BigDecimal.ZERO, new BigDecimal("-98765432109876.5"), "test"));
+                case 3, 4 ->
+                    submitCommand(new Transfer(
+                            createBackOfficeId(),
+                            1,
+                            random.nextInt(2, accountCount + 1),
+                            pickInstrument(),
+                            pickQuantity(),
+                            pickPrice(),
+                            "test"));
+                case 5 ->
+                    submitCommand(new Adjustment(
+                            createBackOfficeId(),
+                            pickAccount(),
+                            1,
+                            BigDecimal.ZERO,
+                            new BigDecimal("-98765432109876.5"),
+                            "test"));
                 case 6 -> setEntity(pickAccount(), pickValue(ENTITIES));
                 case 7 -> setSector(pickInstrument(), pickValue(SECTORS));
                 case 8 -> putAccount(pickAccount(), pickValue(DESKS));
@@ -90,7 +105,8 @@ final class RandomBook {
     /** Its mark follows with the next version. */
     void defineInstrument() {
         int id = ++instrumentCount;
-        submitCommand(new PutInstrument(new Instrument(id, "S" + id, CURRENCIES.get(id % 3), new BigDecimal(id % 2 == 0 ? "2.5" : "1"), 9, id % 4)));
+        submitCommand(new PutInstrument(new Instrument(
+                id, "S" + id, CURRENCIES.get(id % 3), new BigDecimal(id % 2 == 0 ? "2.5" : "1"), 9, id % 4)));
         setSector(id, SECTORS.get(id % SECTORS.size()));
         submitCommand(new Fill(createFillId(), new Execution(1, id, BigDecimal.TEN, pickPrice(), 0)));
     }
@@ -107,7 +123,9 @@ final class RandomBook {
         // Some versions are older than the live one, and change no figure.
         boolean isOld = isPartial && random.nextInt(3) == 0;
         OffsetDateTime asOf = tradeDate.atStartOfDay().atOffset(ZoneOffset.UTC).plusSeconds(isOld ? 0 : commandCount);
-        MarksVersion.of(version, marks, rates).toCommands(isPartial ? marksVersion : "", asOf).forEach(this::submitCommand);
+        MarksVersion.of(version, marks, rates)
+                .toCommands(isPartial ? marksVersion : "", asOf)
+                .forEach(this::submitCommand);
         marksVersion = isOld ? marksVersion : version;
     }
 
@@ -119,7 +137,8 @@ final class RandomBook {
     }
 
     void reverseBooking(FillId originalId) {
-        applyCommand(new Reversal(FillId.ofBackOffice(originalId.tradeDate(), "reversal-" + ++commandCount), originalId, "test"));
+        applyCommand(new Reversal(
+                FillId.ofBackOffice(originalId.tradeDate(), "reversal-" + ++commandCount), originalId, "test"));
     }
 
     /** Gives a new account an opening position. */
@@ -143,7 +162,9 @@ final class RandomBook {
 
     private void applyCommand(Command command) {
         submitCommand(command);
-        assertThat(lastResult.join().status()).as("%s: %s", command, lastResult.join()).isEqualTo(Status.APPLIED);
+        assertThat(lastResult.join().status())
+                .as("%s: %s", command, lastResult.join())
+                .isEqualTo(Status.APPLIED);
     }
 
     private void submitCommand(Command command) {
@@ -168,7 +189,11 @@ final class RandomBook {
             submitCommand(
                     random.nextBoolean()
                             ? new Cancel(createFillId(), original.id())
-                            : new Correction(createFillId(), original.id(), new Execution(pickAccount(), terms.instrumentId(), pickQuantity(), pickPrice(), 0)));
+                            : new Correction(
+                                    createFillId(),
+                                    original.id(),
+                                    new Execution(
+                                            pickAccount(), terms.instrumentId(), pickQuantity(), pickPrice(), 0)));
         }
     }
 

@@ -1,38 +1,37 @@
 package io.ruthven.monitor.tests;
 
-import io.ruthven.protocol.command.Adjustment;
-import java.util.ArrayList;
-import org.junit.jupiter.api.AutoClose;
-import java.math.BigDecimal;
-import io.ruthven.protocol.command.Cancel;
-import io.ruthven.cli.testing.ClusterFixture;
-import java.util.stream.Collectors;
-import io.ruthven.cli.testing.CommandResult;
-import io.ruthven.protocol.command.Correction;
-import java.util.function.Function;
-import java.util.HashSet;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import tools.jackson.databind.JsonNode;
-import java.util.List;
-import io.ruthven.cli.local.LocalClusterSettings;
-import java.util.Locale;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import io.ruthven.client.RuthvenClient;
-import java.util.Set;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import io.ruthven.protocol.command.Transfer;
-import java.util.UUID;
-import org.junit.jupiter.params.provider.ValueSource;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ruthven.cli.local.LocalClusterSettings;
+import io.ruthven.cli.testing.ClusterFixture;
+import io.ruthven.cli.testing.CommandResult;
+import io.ruthven.client.RuthvenClient;
 import io.ruthven.monitor.tests.RunningMonitor.Event;
+import io.ruthven.protocol.command.Adjustment;
+import io.ruthven.protocol.command.Cancel;
+import io.ruthven.protocol.command.Correction;
+import io.ruthven.protocol.command.Transfer;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** Every figure, limit and event of the monitor equals what {@code risk var} computes from the cut at its position. */
 @Timeout(300)
@@ -66,7 +65,9 @@ class RiskComparisonTest {
         trade();
 
         book.defineInstrument();
-        assertThat(compareAtRest().at("/firm/profit").isNull()).as("the new instrument has no mark").isTrue();
+        assertThat(compareAtRest().at("/firm/profit").isNull())
+                .as("the new instrument has no mark")
+                .isTrue();
         book.loadMarks(false);
         book.reverseBooking(book.splitInstrument(1, 2));
         book.splitInstrument(2, 3);
@@ -83,7 +84,9 @@ class RiskComparisonTest {
         book.submitCommands(100);
         cluster.getCluster().getReplica(cluster.getCluster().waitForLeader()).kill();
         if (shardCount > 0) {
-            cluster.getCluster().getReplica(cluster.getCluster().getShardIds().get(0)).kill();
+            cluster.getCluster()
+                    .getReplica(cluster.getCluster().getShardIds().get(0))
+                    .kill();
         }
         trade();
 
@@ -130,18 +133,29 @@ class RiskComparisonTest {
             compareGroups(answers.get(index), computePastReport(answers.get(index)));
         }
         for (int index = 3; index < events.size(); index += 6) {
-            compareLimit(events.get(index).data(), computePastReport(events.get(index).data()));
+            compareLimit(
+                    events.get(index).data(),
+                    computePastReport(events.get(index).data()));
         }
     }
 
     private void startCluster(int shardCount) throws IOException {
-        LocalClusterSettings settings = LocalClusterSettings.DEFAULT.withJvmOptions("-Xms300m", "-Xmx300m").withServerSetting("threading", "blocking");
-        cluster = ClusterFixture.start(directory, shardCount == 0 ? settings : settings.withShardCount(shardCount).withSliceCount(64));
+        LocalClusterSettings settings = LocalClusterSettings.DEFAULT
+                .withJvmOptions("-Xms300m", "-Xmx300m")
+                .withServerSetting("threading", "blocking");
+        cluster = ClusterFixture.start(
+                directory,
+                shardCount == 0 ? settings : settings.withShardCount(shardCount).withSliceCount(64));
         client = RuthvenClient.connect(cluster.getCluster().getConfigFile());
         book = new RandomBook(client, SEED);
-        String symbols = IntStream.rangeClosed(1, RandomBook.MAX_INSTRUMENT_COUNT).mapToObj(id -> ",S" + id).collect(Collectors.joining());
+        String symbols = IntStream.rangeClosed(1, RandomBook.MAX_INSTRUMENT_COUNT)
+                .mapToObj(id -> ",S" + id)
+                .collect(Collectors.joining());
         String prices = ",100".repeat(RandomBook.MAX_INSTRUMENT_COUNT) + ",1.1,0.006\n";
-        pricesFile = cluster.writeCsv("prices", "date" + symbols + ",EURUSD,JPYUSD\n2026-02-25" + prices + "2026-02-26" + prices + "2026-02-27" + prices);
+        pricesFile = cluster.writeCsv(
+                "prices",
+                "date" + symbols + ",EURUSD,JPYUSD\n2026-02-25" + prices + "2026-02-26" + prices + "2026-02-27"
+                        + prices);
         limitsFile = cluster.writeCsv("limits", formatLimits());
         monitor = startMonitor();
     }
@@ -153,12 +167,15 @@ class RiskComparisonTest {
     /** The levels are near the typical values, so that statuses change often. */
     private static String formatLimits() {
         StringBuilder limits = new StringBuilder("scope,key,symbol,measure,warning,limit\n");
-        List<String> accountScopes = new ArrayList<>(List.of("firm,", "desk,rates", "desk,MACRO", "legal_entity,ltd", "legal_entity,SOCIÉTÉ"));
+        List<String> accountScopes = new ArrayList<>(
+                List.of("firm,", "desk,rates", "desk,MACRO", "legal_entity,ltd", "legal_entity,SOCIÉTÉ"));
         IntStream.rangeClosed(1, 14).forEach(id -> accountScopes.add("account,account-" + id));
         for (String scope : accountScopes) {
-            limits.append("%1$s,,gross_exposure,30000,70000\n%1$s,,net_exposure,10000,25000\n%1$s,,daily_loss,100,900\n".formatted(scope));
+            limits.append("%1$s,,gross_exposure,30000,70000\n%1$s,,net_exposure,10000,25000\n%1$s,,daily_loss,100,900\n"
+                    .formatted(scope));
         }
-        for (String scope : List.of("sector,energy,", "sector,Banks,", "symbol,S2,", "firm,,S1", "legal_entity,Ltd,S4")) {
+        for (String scope :
+                List.of("sector,energy,", "sector,Banks,", "symbol,S2,", "firm,,S1", "legal_entity,Ltd,S4")) {
             limits.append("%1$s,gross_exposure,30000,70000\n%1$s,net_exposure,10000,25000\n".formatted(scope));
         }
         return limits.toString();
@@ -173,13 +190,16 @@ class RiskComparisonTest {
     private JsonNode compareAtRest() {
         book.waitForResults();
         JsonNode report = computeReport();
-        monitor.waitForStatus(status -> status.at("/book/position").asLong(0) >= report.get("position").asLong()
-                && (endOfDayDirectory == null || status.at("/book/profit_since_eod_unavailable").isNull()));
+        monitor.waitForStatus(status -> status.at("/book/position").asLong(0)
+                        >= report.get("position").asLong()
+                && (endOfDayDirectory == null
+                        || status.at("/book/profit_since_eod_unavailable").isNull()));
         compareGroups(monitor.getJson(GROUPS), report);
         for (String field : List.of("desk", "account_id")) {
             JsonNode answer = monitor.getJson("v1/figures?count=1000&group_by=" + field);
             assertSameFigures(answer.get("total"), report.get("firm"), true);
-            Map<String, JsonNode> expected = report.get(field.equals("desk") ? "desks" : "accounts").valueStream()
+            Map<String, JsonNode> expected = report.get(field.equals("desk") ? "desks" : "accounts")
+                    .valueStream()
                     .collect(Collectors.toMap(scope -> scope.get(field).asString(), scope -> scope));
             assertThat(answer.get("groups")).isNotEmpty();
             for (JsonNode group : answer.get("groups")) {
@@ -203,9 +223,12 @@ class RiskComparisonTest {
 
     private JsonNode computeReport(String... cutOptions) {
         Path cutFile = directory.resolve(UUID.randomUUID() + ".cut");
-        cluster.runJson(Stream.concat(Stream.of("cut", "create", "--output", cutFile), Stream.of(cutOptions)).toArray());
-        List<Object> arguments = new ArrayList<>(List.of("risk", "var", "--json", "--cut", cutFile, "--prices", pricesFile, "--window=2", "--currency=USD"));
-        arguments.addAll(List.of("--adjusted-through=last-row", "--group-by=legal_entity", "--group-by=sector", "--group-by=symbol"));
+        cluster.runJson(Stream.concat(Stream.of("cut", "create", "--output", cutFile), Stream.of(cutOptions))
+                .toArray());
+        List<Object> arguments = new ArrayList<>(List.of(
+                "risk", "var", "--json", "--cut", cutFile, "--prices", pricesFile, "--window=2", "--currency=USD"));
+        arguments.addAll(List.of(
+                "--adjusted-through=last-row", "--group-by=legal_entity", "--group-by=sector", "--group-by=symbol"));
         if (endOfDayDirectory != null) {
             arguments.add("--eod=" + endOfDayDirectory);
         }
@@ -216,15 +239,20 @@ class RiskComparisonTest {
 
     private static void compareGroups(JsonNode answer, JsonNode report) {
         assertSameFigures(answer.get("total"), report.get("firm"), false);
-        Function<JsonNode, String> foldKey = group -> group.get("key").toString().toLowerCase(Locale.ROOT);
-        Map<String, JsonNode> expected = report.get("groups").valueStream().collect(Collectors.toMap(foldKey, group -> group));
-        assertThat(answer.get("groups").valueStream().map(foldKey)).containsExactlyInAnyOrderElementsOf(expected.keySet());
+        Function<JsonNode, String> foldKey =
+                group -> group.get("key").toString().toLowerCase(Locale.ROOT);
+        Map<String, JsonNode> expected =
+                report.get("groups").valueStream().collect(Collectors.toMap(foldKey, group -> group));
+        assertThat(answer.get("groups").valueStream().map(foldKey))
+                .containsExactlyInAnyOrderElementsOf(expected.keySet());
         answer.get("groups").forEach(group -> assertSameFigures(group, expected.get(foldKey.apply(group)), false));
     }
 
     private static void assertSameFigures(JsonNode actual, JsonNode expected, boolean includesDailyProfit) {
         Stream.concat(AMOUNTS.stream(), includesDailyProfit ? Stream.of("profit_since_eod") : Stream.empty())
-                .forEach(name -> assertThat(actual.get(name)).as("%s of %s", name, actual).isEqualTo(expected.get(name)));
+                .forEach(name -> assertThat(actual.get(name))
+                        .as("%s of %s", name, actual)
+                        .isEqualTo(expected.get(name)));
     }
 
     private void compareLimit(JsonNode limit, JsonNode report) {
@@ -253,11 +281,16 @@ class RiskComparisonTest {
             case "firm" -> "";
             case "desk" -> part.get("desk").asString();
             case "account_name" -> part.get("name").asString();
-            default -> isDaily ? book.entitiesByAccountId.get(part.get("account_id").asInt()) : part.get("key").get(scope).asString();
+            default ->
+                isDaily
+                        ? book.entitiesByAccountId.get(part.get("account_id").asInt())
+                        : part.get("key").get(scope).asString();
         };
-        List<BigDecimal> amounts = report.get(usesAccounts ? "accounts" : "groups").valueStream()
+        List<BigDecimal> amounts = report.get(usesAccounts ? "accounts" : "groups")
+                .valueStream()
                 .filter(part -> getKey.apply(part).equalsIgnoreCase(key))
-                .filter(part -> symbol.isEmpty() || part.at("/key/symbol").asString().equals(symbol))
+                .filter(part ->
+                        symbol.isEmpty() || part.at("/key/symbol").asString().equals(symbol))
                 .map(part -> parseDecimal(part.get(isDaily ? "profit_since_eod" : measure)))
                 .toList();
         if (amounts.contains(null) || (isDaily && endOfDayDirectory == null)) {

@@ -1,25 +1,24 @@
 package io.ruthven.monitor.tests;
 
-import io.ruthven.cli.testing.ClusterFixture;
-import java.util.HashMap;
-import java.util.Iterator;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.JsonNode;
-import java.util.concurrent.locks.LockSupport;
-import io.ruthven.cli.Main;
-import java.util.Map;
-import java.util.function.Predicate;
-import java.io.PrintWriter;
-import java.util.stream.Stream;
-import java.io.StringWriter;
-import java.util.function.Supplier;
-import java.net.URI;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ruthven.cli.Main;
+import io.ruthven.cli.testing.ClusterFixture;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** {@code ruthven monitor} on a thread of this JVM, and its HTTP interface. */
 final class RunningMonitor implements AutoCloseable {
@@ -27,7 +26,8 @@ final class RunningMonitor implements AutoCloseable {
 
     record Event(String name, String id, JsonNode data) {}
 
-    private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final StringWriter out = new StringWriter();
     private final StringWriter err = new StringWriter();
     private final Thread thread;
@@ -35,7 +35,11 @@ final class RunningMonitor implements AutoCloseable {
 
     RunningMonitor(ClusterFixture cluster, Object... options) {
         String[] arguments = Stream.concat(
-                        Stream.of("monitor", "--json", "--listen=127.0.0.1:0", "--config=" + cluster.getCluster().getConfigFile()),
+                        Stream.of(
+                                "monitor",
+                                "--json",
+                                "--listen=127.0.0.1:0",
+                                "--config=" + cluster.getCluster().getConfigFile()),
                         Stream.of(options).map(Object::toString))
                 .toArray(String[]::new);
         thread = new Thread(() -> Main.runCommand(new PrintWriter(out), new PrintWriter(err), arguments));
@@ -52,7 +56,9 @@ final class RunningMonitor implements AutoCloseable {
             if (condition.test(value)) {
                 return value;
             }
-            assertThat(System.nanoTime() - startNs).as("the last value was %s", value).isLessThan(TIMEOUT_NS);
+            assertThat(System.nanoTime() - startNs)
+                    .as("the last value was %s", value)
+                    .isLessThan(TIMEOUT_NS);
             LockSupport.parkNanos(10_000_000);
         }
     }
@@ -66,7 +72,8 @@ final class RunningMonitor implements AutoCloseable {
     }
 
     HttpResponse<String> sendRequest(String path, String... headers) {
-        return http.sendAsync(createRequest(path, headers), HttpResponse.BodyHandlers.ofString()).join();
+        return http.sendAsync(createRequest(path, headers), HttpResponse.BodyHandlers.ofString())
+                .join();
     }
 
     JsonNode getJson(String path) {
@@ -88,7 +95,9 @@ final class RunningMonitor implements AutoCloseable {
     }
 
     Subscription subscribe(String... headers) {
-        return new Subscription(http.sendAsync(createRequest("v1/events", headers), HttpResponse.BodyHandlers.ofLines()).join().body());
+        return new Subscription(http.sendAsync(createRequest("v1/events", headers), HttpResponse.BodyHandlers.ofLines())
+                .join()
+                .body());
     }
 
     @Override
@@ -126,7 +135,8 @@ final class RunningMonitor implements AutoCloseable {
                 String[] parts = line.split(": ", 2);
                 fields.put(parts[0], parts[1]);
             }
-            return new Event(fields.get("event"), fields.get("id"), JsonMapper.shared().readTree(fields.get("data")));
+            return new Event(
+                    fields.get("event"), fields.get("id"), JsonMapper.shared().readTree(fields.get("data")));
         }
 
         @Override

@@ -65,8 +65,8 @@ public record LimitsFile(String fileName, List<Limit> limits) {
     }
 
     CsvException createError(Limit limit, String fieldName, Object value, String problem) {
-        return new CsvException(fileName + ", line " + limit.lineNumber() + ", field " + fieldName + ", value \""
-                + value + "\": " + problem);
+        return new CsvException(fileName + ", line " + limit.lineNumber() + ", field " + fieldName + ", value '" + value
+                + "': " + problem);
     }
 
     private static Limit parseRow(CsvInput input, Function<CsvColumn, CsvField> fields) {
@@ -88,10 +88,15 @@ public record LimitsFile(String fileName, List<Limit> limits) {
                 scope.equals("account") ? "account_name" : scope,
                 getOptionalText(key),
                 getOptionalText(fields.apply(SYMBOL)),
-                fields.apply(MEASURE).getChoice(MEASURES),
+                parseMeasure(fields.apply(MEASURE)),
                 warning,
                 limit,
                 fields.apply(CURRENCY).isEmpty() ? "" : Currencies.parseCode(fields.apply(CURRENCY)));
+    }
+
+    private static Measure parseMeasure(CsvField field) {
+        Measure measure = MEASURES.get(Field.normalizeName(field.getText()));
+        return measure != null ? measure : field.getChoice(MEASURES);
     }
 
     private static BigDecimal parseLevel(CsvField field) {
