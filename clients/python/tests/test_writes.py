@@ -156,6 +156,19 @@ def test_invalid_row_of_a_later_request_prevents_all(client: Client) -> None:
     assert read_rows(client, 4) == []
 
 
+def test_long_table_has_results_for_groups_and_undefined_names(client: Client) -> None:
+    row_count = 20_000
+    symbols = ["A"] * (row_count - 1) + ["missing"]
+    group_ids = [f"g{index // 3}" if index < 18_000 else None for index in range(row_count)]
+    fills = create_fills(14, row_count, instrument_id=None, symbol=symbols, group_id=group_ids)
+    results = client.submit_fills(fills).to_table()
+    positions = results["position"].slice(0, 18_000).to_numpy().reshape(-1, 3)
+    assert (positions == positions[:, :1]).all()
+    assert (np.diff(positions[:, 0]) > 0).all()
+    assert (len(results), results["reason"][-1].as_py()) == (row_count, "unknown_instrument")
+    assert read_rows(client, 14)[0][0] == 10 * (row_count - 1)
+
+
 def test_gateway_submits_many_names_and_only_its_source(cluster: LocalCluster) -> None:
     cluster.run_command("credential", "issue", "venue", "--role", "gateway", "--sources", "7")
     names = [f"SOCIÉTÉ GÉNÉRALE {n}" for n in range(1000, _ACCOUNT_COUNT + 1)]

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from ruthven.errors import InputError
 
+TABLE_MEDIA_TYPE = "application/vnd.ruthven.table"
 _MAX_ROW_COUNT = 16_384
 _MAX_BODY_BYTES = 2 << 20
 _MAX_NAME_BYTES = 255
@@ -21,6 +22,7 @@ _CONVERSION_ERRORS = (pa.ArrowException, OverflowError, TypeError, UnicodeError)
 class Batch(NamedTuple):
     first_row: int
     body: bytes
+    media_type: str = TABLE_MEDIA_TYPE
 
 
 class _TextColumn(NamedTuple):

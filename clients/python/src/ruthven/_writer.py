@@ -10,12 +10,11 @@ from uuid import uuid4
 
 import pyarrow as pa
 
-from ruthven._frames import Batch, convert_frame, encode_batches, encode_frame
+from ruthven._frames import TABLE_MEDIA_TYPE, Batch, convert_frame, encode_batches, encode_frame
 from ruthven._transport import Body, Response, Transport
 from ruthven.errors import InputError, RequestError, RuthvenError
 from ruthven.results import Results, parse_results, parse_single_result
 
-_MEDIA_TYPE = "application/vnd.ruthven.table"
 _CHECK_THREAD_COUNT = 3
 # A replica closes the connection instead of reading a longer body, which would look like a failure.
 _MAX_MARKS_BYTES = 12 << 20
@@ -49,7 +48,7 @@ class TableWriter:
         return Results(self._submit_batch(path, batch) for batch in checked)
 
     def load_marks(self, marks: object, exchange_rates: object, parameters: dict[str, object]) -> Results:
-        body = Body(_MEDIA_TYPE, encode_frame(marks) + encode_frame(exchange_rates))
+        body = Body(TABLE_MEDIA_TYPE, encode_frame(marks) + encode_frame(exchange_rates))
         if len(body.contents) > _MAX_MARKS_BYTES:
             raise InputError(f"the marks take {len(body.contents)} bytes; the limit is {_MAX_MARKS_BYTES}")
         return parse_single_result(self._send_request("/v1/tables/marks", parameters, body))
@@ -67,7 +66,10 @@ class TableWriter:
         return answer
 
     def _check_batches(self, path: str, batches: Iterable[Batch]) -> list[Batch]:
-        """Spreads the dry runs over the voters, while this thread encodes the next batches."""
+        """Spreads the dry runs over the voters, while this thread encodes the next batches.
+
+        Returns the commands that the voters have encoded, or else the batch itself.
+        """
         transports = [self._open_transport() for _ in range(_CHECK_THREAD_COUNT)]
         idle_transports: SimpleQueue[Transport] = SimpleQueue()
         for index, transport in enumerate(transports):
@@ -79,7 +81,8 @@ class TableWriter:
             url = self._format_url(path, {"dry_run": 1, "first_row": batch.first_row})
             transport = idle_transports.get()
             try:
-                return transport.send_request(url, Body(_MEDIA_TYPE, batch.body), lambda _: batch)
+                headers, commands = transport.send_request(url, Body(batch.media_type, batch.body), lambda value: value)
+                return Batch(batch.first_row, commands, headers["Content-Type"]) if commands else batch
             except RequestError as error:
                 raise _convert_error(error) from None
             finally:
@@ -100,7 +103,7 @@ class TableWriter:
         parameters = {"client_id": self._client_id, "sequence": self._request_count, "first_row": batch.first_row}
         try:
             return parse_results(
-                self._send_request(path, parameters, Body(_MEDIA_TYPE, batch.body), is_first=batch.first_row == 0)
+                self._send_request(path, parameters, Body(batch.media_type, batch.body), is_first=batch.first_row == 0)
             )
         except RuthvenError as error:
             if not isinstance(error, InputError):

@@ -121,6 +121,12 @@ final class ApiCall implements AutoCloseable {
         return runParser(() -> JsonFields.parseObject(body, "body").checkNames(fieldNames));
     }
 
+    boolean hasMediaType(String mediaType) {
+        return exchange.getRequestHeader("Content-Type")
+                .toLowerCase(Locale.ROOT)
+                .startsWith(mediaType);
+    }
+
     /** Limits how many requests compute at once. */
     <T> T runParser(Supplier<T> parser) {
         return reservation.runParser(parser);
@@ -128,7 +134,7 @@ final class ApiCall implements AutoCloseable {
 
     /** The media type is mandatory because a cross-site form, which may carry a browser's credentials, cannot set it. */
     byte[] readBytes(String mediaType, int maxBytes) throws IOException {
-        if (!exchange.getRequestHeader("Content-Type").toLowerCase(Locale.ROOT).startsWith(mediaType)) {
+        if (!hasMediaType(mediaType)) {
             throw new ApiException(
                     HttpURLConnection.HTTP_UNSUPPORTED_TYPE,
                     "unsupported_media_type",

@@ -207,16 +207,17 @@ paths:
         - {name: client_id, in: query, description: As for /v1/fills., schema: {type: string}}
         - {name: sequence, in: query, description: As for /v1/fills., schema: {type: integer}}
         - {name: attempt, in: query, description: Higher in every transmission of the client., schema: {type: integer, minimum: 1}}
-        - {name: dry_run, in: query, description: 1 checks the values and applies nothing., schema: {enum: [0, 1]}}
+        - {name: dry_run, in: query, description: 1 applies nothing and returns the encoded commands if it can., schema: {enum: [0, 1]}}
         - {name: first_row, in: query, description: The number of the first row in error messages., schema: {type: integer}}
         - $ref: "#/components/parameters/ClusterId"
         - $ref: "#/components/parameters/MinPosition"
         - $ref: "#/components/parameters/MinTerm"
-      requestBody: {required: true, content: {application/vnd.ruthven.table: {}}}
+      requestBody: {required: true, content: {application/vnd.ruthven.table: {}, application/vnd.ruthven.commands: {}}}
       responses:
         "200":
-          description: Per row, the index of its outcome, and its position or 0. A dry run has no rows
+          description: Per row, the index of its outcome, and its position or 0
           content:
+            application/vnd.ruthven.commands: {}
             application/json:
               schema:
                 type: object
