@@ -255,6 +255,7 @@ public final class BenchCommand extends BenchmarkCommand {
             case RISK_WATCH ->
                 RiskWatchScenario.runRiskWatch(
                         job, configFile, jobOptions.getParentDirectory(), () -> job.measurePeriod("risk watch"));
+            case MONITOR -> MonitorScenario.runMonitor(job, configFile, jobOptions.getParentDirectory());
             case TRADING_DAYS -> TradingDaysScenario.runTradingDays(job, target, configFile, jobOptions);
             case FULL_DAY ->
                 RetentionScenarios.runFullDay(job, target, jobOptions.getFillCount(), jobOptions.getFillsTimeLimit());

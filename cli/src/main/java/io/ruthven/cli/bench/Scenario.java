@@ -13,6 +13,7 @@ public enum Scenario {
     READS,
     SUBSCRIBER,
     RISK_WATCH,
+    MONITOR,
     FULL_DAY,
     TRADING_DAYS,
     DAY_REPLAY,

@@ -9,13 +9,10 @@ import io.ruthven.monitor.book.Valuation;
 import io.ruthven.monitor.limit.LimitIndex.AccountSet;
 import io.ruthven.monitor.limit.LimitIndex.InstrumentSet;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.function.BiPredicate;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
@@ -27,13 +24,6 @@ public final class LimitTracker implements Book.RowObserver {
     public interface Listener {
         void onStatusChange(LimitReading reading, LimitStatus previousStatus);
     }
-
-    private record RankedCheck(LimitCheck check, double utilization) {}
-
-    private static final Comparator<RankedCheck> URGENCY_ORDER = Comparator.<RankedCheck, LimitStatus>comparing(
-                    ranked -> ranked.check().status)
-            .thenComparingDouble(RankedCheck::utilization)
-            .thenComparingLong(ranked -> -ranked.check().limit.lineNumber());
 
     private final Book book;
     private final LimitIndex index;
@@ -103,20 +93,41 @@ public final class LimitTracker implements Book.RowObserver {
 
     public void revalueCells(Valuation valuation) {
         List<Worker> workers = book.scanAccounts(() -> new Worker(valuation));
-        index.cells.parallelStream().forEach(cell -> {
-            Totals merged = null;
-            for (Worker worker : workers) {
-                Totals part = worker.totalsByCell[cell.index];
-                if (merged == null) {
-                    merged = part;
-                } else if (part != null) {
-                    merged.addTotals(part);
-                }
-            }
-            cell.setTotals(merged == null ? new Totals(valuation, cell.sumsQuantity) : merged);
-        });
+        // Visiting a cell takes several cache misses, so the parallel pass also finds the few whose statuses change.
+        index.cells.parallelStream()
+                .filter(cell -> {
+                    cell.setTotals(mergeTotals(cell, workers, valuation));
+                    return hasNewStatus(cell);
+                })
+                .toList()
+                .forEach(this::markChanged);
         isValued = true;
-        index.cells.forEach(this::markChanged);
+    }
+
+    private static Totals mergeTotals(Cell cell, List<Worker> workers, Valuation valuation) {
+        Totals merged = null;
+        for (Worker worker : workers) {
+            Totals part = worker.totalsByCell[cell.index];
+            if (merged == null) {
+                merged = part;
+            } else if (part != null) {
+                merged.addTotals(part);
+            }
+        }
+        return merged == null ? new Totals(valuation, cell.sumsQuantity) : merged;
+    }
+
+    private boolean hasNewStatus(Cell cell) {
+        for (LimitCheck check : cell.checks) {
+            if (computeStatus(check) != check.status) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private LimitStatus computeStatus(LimitCheck check) {
+        return isBaselinePending && check.limit.measure() == Measure.DAILY_LOSS ? check.status : check.computeStatus();
     }
 
     /** While {@code isPending}, a limit on the day's loss keeps its status. */
@@ -171,9 +182,7 @@ public final class LimitTracker implements Book.RowObserver {
             cell.isChanged = false;
             for (LimitCheck check : cell.checks) {
                 LimitStatus previous = check.status;
-                LimitStatus status = isBaselinePending && check.limit.measure() == Measure.DAILY_LOSS
-                        ? previous
-                        : check.computeStatus();
+                LimitStatus status = computeStatus(check);
                 if (status != previous) {
                     setStatus(check, status, position);
                     listener.onStatusChange(check.takeReading(), previous);
@@ -198,22 +207,19 @@ public final class LimitTracker implements Book.RowObserver {
 
     /** Returns the most urgent {@code maxCount} of the limits that {@code filter} selects, the most urgent first. */
     public List<LimitReading> readLimits(BiPredicate<Limit, LimitStatus> filter, int maxCount) {
-        Queue<RankedCheck> selected = new PriorityQueue<>(URGENCY_ORDER);
-        for (LimitCheck check : index.checks) {
-            if (filter.test(check.limit, check.status)) {
-                RankedCheck ranked = new RankedCheck(check, check.estimateUtilization());
-                if (selected.size() < maxCount || URGENCY_ORDER.compare(ranked, selected.element()) > 0) {
-                    selected.add(ranked);
-                }
-                if (selected.size() > maxCount) {
-                    selected.remove();
-                }
-            }
-        }
-        return selected.stream()
-                .sorted(URGENCY_ORDER.reversed())
-                .map(ranked -> ranked.check().takeReading())
-                .toList();
+        // Each cell is visited by one thread, because it caches an estimate.
+        Ranking ranking = index.cells.parallelStream()
+                .collect(
+                        () -> new Ranking(maxCount),
+                        (part, cell) -> {
+                            for (LimitCheck check : cell.checks) {
+                                if (filter.test(check.limit, check.status)) {
+                                    part.addCheck(check);
+                                }
+                            }
+                        },
+                        Ranking::addRanking);
+        return ranking.listChecks().stream().map(LimitCheck::takeReading).toList();
     }
 
     private void setStatus(LimitCheck check, LimitStatus status, long position) {
