@@ -40,6 +40,7 @@ final class CommandRegistry {
             Map.entry("shard", "cluster.ShardCommand"),
             Map.entry("source", "eod.SourceCommand"),
             Map.entry("status", "cluster.StatusCommand"),
+            Map.entry("takeover", "cluster.TakeoverCommand"),
             Map.entry("transfer-leadership", "cluster.TransferLeadershipCommand"),
             Map.entry("reset-log-time", "cluster.ResetLogTimeCommand"));
 

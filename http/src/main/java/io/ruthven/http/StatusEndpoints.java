@@ -108,7 +108,8 @@ final class StatusEndpoints {
     }
 
     void getClusterStatus(ApiCall call) throws IOException {
-        ClusterStatus cluster = LocalSession.awaitResult(openClient().getStatusWithLearners());
+        ClusterStatus cluster = LocalSession.awaitResult(
+                openClient(call.getStatus().clusterId()).getStatusWithLearners());
         List<ReplicaBody> replicas = new ArrayList<>();
         cluster.replicas()
                 .forEach(status ->
@@ -149,7 +150,14 @@ final class StatusEndpoints {
         }
     }
 
-    private synchronized RuthvenClient openClient() {
+    /** A takeover changes the cluster ID, which the client has pinned. */
+    private synchronized RuthvenClient openClient(@Nullable UUID clusterId) {
+        if (client != null
+                && client.getClusterId() != null
+                && !client.getClusterId().equals(clusterId)) {
+            client.close();
+            client = null;
+        }
         if (client == null) {
             client = RuthvenClient.connect(config, PEER_SETTINGS);
         }

@@ -83,6 +83,7 @@ class AuthorizationTest {
                 Arguments.of(new Request.FetchFile("checkpoints/1", 0, 4096), List.of(Role.REPLICA)),
                 Arguments.of(new Request.ChangeMembership(MembershipChange.removeVoter(1)), List.of()),
                 Arguments.of(new Request.Bootstrap(new UUID(1, 2)), List.of()),
+                Arguments.of(new Request.TakeOver(new UUID(1, 1), List.of(), true), List.of()),
                 Arguments.of(new Request.ForceQuorum(List.of()), List.of()),
                 Arguments.of(new Request.TransferLeadership(9), List.of()));
     }

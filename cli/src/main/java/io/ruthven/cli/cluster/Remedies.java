@@ -7,6 +7,7 @@ import io.ruthven.protocol.wire.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 
@@ -15,7 +16,7 @@ import java.util.stream.Collectors;
  *
  * @param sites by ID, of every server whose address is known
  */
-record Remedies(ClusterStatus status, Map<Integer, String> sites) {
+record Remedies(ClusterStatus status, Map<Integer, String> sites, boolean isSharded) {
     /** What a remedy does to acknowledged fills. */
     enum Fills {
         KEPT,
@@ -43,12 +44,11 @@ record Remedies(ClusterStatus status, Map<Integer, String> sites) {
         List<Remedy> remedies = new ArrayList<>();
         remedies.add(new Remedy(
                 Fills.KEPT, "Start or reconnect " + formatIds(missingIds) + describeSilentSites(missingIds) + "."));
-        String reason = status.findHealth().map(ClusterHealth::getReason).orElse("");
         if (status.replicas().stream().allMatch(replica -> replica.clusterId() == null)) {
             // Nothing shows that a cluster has existed, or that this machine has a working network.
             return remedies;
         }
-        if (status.findLeaderId().isPresent() && !reason.equals("no_quorum")) {
+        if (hasQuorum()) {
             findSuccessorId(missingIds.get(0))
                     .ifPresent(learnerId -> remedies.add(new Remedy(
                             Fills.KEPT,
@@ -61,6 +61,11 @@ record Remedies(ClusterStatus status, Map<Integer, String> sites) {
                     Fills.KEPT_UNLESS_A_DISK_IS_A_COPY,
                     "Run `ruthven force-quorum`, but never if a running voter's disk came from a snapshot or a copy."));
         } else {
+            listTakeoverSites()
+                    .forEach(site -> remedies.add(new Remedy(
+                            Fills.RESEND,
+                            "Make sure that no gateway can reach the voters, and run `ruthven takeover --site " + site
+                                    + "`.")));
             remedies.add(new Remedy(
                     Fills.RESEND,
                     "Keep every data directory, and restore a backup of the most advanced disk:"
@@ -69,11 +74,29 @@ record Remedies(ClusterStatus status, Map<Integer, String> sites) {
         return remedies;
     }
 
+    /** Returns the sites of running learners, unless a voter runs or the cluster is sharded. */
+    private List<String> listTakeoverSites() {
+        return isSharded || !status.unreachable().keySet().containsAll(status.voterIds())
+                ? List.of()
+                : status.replicas().stream()
+                        .map(replica -> sites.get(replica.replicaId()))
+                        .filter(Objects::nonNull)
+                        .distinct()
+                        .toList();
+    }
+
     private static Remedy describeReplacement(List<Integer> missingIds) {
         return new Remedy(
                 Fills.KEPT,
                 "Make sure that no old process can start, and start " + formatIds(missingIds)
                         + " on an empty disk: see \"Replace a machine\" in docs/operations.md.");
+    }
+
+    /** A voter or a learner may hear a quorum that this client does not reach. */
+    private boolean hasQuorum() {
+        return status.findHealth()
+                .map(health -> health.availability() != ClusterHealth.Availability.NO_QUORUM)
+                .orElse(status.findLeaderId().isPresent());
     }
 
     private boolean hasUndamagedMajority() {

@@ -60,7 +60,7 @@ public final class StatusCommand extends ClientCommand {
                 .put("replicas", List.copyOf(replicas.values()))
                 .put(
                         "remedies",
-                        new Remedies(status, sites)
+                        new Remedies(status, sites, !config.getShards().isEmpty())
                                 .listRemedies().stream()
                                         .map(Remedies.Remedy::toJson)
                                         .toList()));

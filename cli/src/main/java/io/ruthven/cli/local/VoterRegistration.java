@@ -2,13 +2,19 @@ package io.ruthven.cli.local;
 
 import io.ruthven.client.config.ClusterProperties;
 import io.ruthven.client.config.LearnerAddress;
+import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.server.security.CredentialStore;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Makes cluster.properties and the credentials follow a change of the voters. Every method may be repeated. */
 public final class VoterRegistration {
@@ -16,6 +22,8 @@ public final class VoterRegistration {
     private static final String REMOVAL_COMMENT = "# removed voter ";
 
     private static final Pattern REMOVAL_LINE = Pattern.compile("(?m)^" + REMOVAL_COMMENT + "(\\d{1,3})$");
+
+    private static final String CLUSTER_ID_SETTING = "cluster_id";
 
     private VoterRegistration() {}
 
@@ -51,6 +59,39 @@ public final class VoterRegistration {
             LearnerRegistration.replaceText(
                     configFile, LearnerRegistration.readTextWithout(configFile, voterId) + comment);
         }
+    }
+
+    /** Revokes the old voters, and makes {@code voters} the only ones in each client's file and last in {@code configFile}. */
+    public static void recordTakeover(Path configFile, List<ReplicaAddress> voters, UUID clusterId) throws IOException {
+        try (CredentialStore store = new CredentialStore(configFile)) {
+            StringBuilder text = new StringBuilder(formatTakeover(configFile, voters, clusterId));
+            for (ReplicaAddress oldVoter :
+                    ClusterProperties.readFile(configFile).replicas()) {
+                LearnerRegistration.revokeCredentials(store, oldVoter.id());
+                text.append(REMOVAL_COMMENT).append(oldVoter.id()).append('\n');
+            }
+            try (DirectoryStream<Path> clientFiles =
+                    Files.newDirectoryStream(store.getDirectory().path(), "*.properties")) {
+                for (Path clientFile : clientFiles) {
+                    if (!Files.isSameFile(clientFile, configFile)) {
+                        LearnerRegistration.replaceText(clientFile, formatTakeover(clientFile, voters, clusterId));
+                    }
+                }
+            }
+            LearnerRegistration.replaceText(configFile, text.toString());
+        }
+    }
+
+    /** Returns the text of {@code file} with {@code voters} as its only voters. If it pins an ID, that becomes {@code clusterId}. */
+    public static String formatTakeover(Path file, List<ReplicaAddress> voters, UUID clusterId) throws IOException {
+        Stream<String> keptLines = Files.readAllLines(file).stream()
+                .filter(line -> !line.strip().startsWith(ClusterProperties.VOTER_PREFIX)
+                        && voters.stream()
+                                .noneMatch(voter ->
+                                        line.strip().startsWith(ClusterProperties.LEARNER_PREFIX + voter.id() + ".")))
+                .map(line -> line.strip().startsWith(CLUSTER_ID_SETTING) ? CLUSTER_ID_SETTING + "=" + clusterId : line);
+        return Stream.concat(voters.stream().map(ClusterProperties::formatVoter), keptLines)
+                .collect(Collectors.joining("\n", "", "\n"));
     }
 
     static IntStream listRemovedIds(Path configFile) throws IOException {

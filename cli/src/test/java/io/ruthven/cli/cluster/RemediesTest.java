@@ -30,6 +30,7 @@ class RemediesTest {
             recovering recovering follower follower down down | KEPT .*site far is silent. KEPT .*empty disk.* KEPT_UNLESS_A_DISK_IS_A_COPY .*force-quorum.*
             damaged damaged follower follower down down       | KEPT [^.]*. RESEND Keep every data directory.*
             down down down down follower down                 | KEPT [^.]*east is silent; site west is silent. RESEND Keep every data directory.*
+            down down down down down recovering               | KEPT [^.]*. RESEND .*takeover --site west.* RESEND Keep every data directory.*
             down down down down down down                     | KEPT Start or reconnect [^.]*.
             """)
     void listsTheSafestFirst(String roles, String expectedPattern) {
@@ -44,8 +45,9 @@ class RemediesTest {
             }
         }
 
-        List<Remedies.Remedy> remedies =
-                new Remedies(new ClusterStatus(replicas, unreachable, List.of(1, 2, 3, 4, 5)), SITES).listRemedies();
+        List<Remedies.Remedy> remedies = new Remedies(
+                        new ClusterStatus(replicas, unreachable, List.of(1, 2, 3, 4, 5)), SITES, false)
+                .listRemedies();
 
         assertThat(remedies.stream()
                         .map(remedy -> remedy.fills() + " " + remedy.action())

@@ -95,6 +95,10 @@ public record Frame(long requestId, Message message) {
         new Type(73, Response.PacingNotice.class, in -> new Response.PacingNotice(readCount(in))),
         new Type(79, ClusterDirectory.class, ClusterDirectory::decode),
         new Type(48, Request.ChangeMembership.class, in -> new Request.ChangeMembership(MembershipChange.decode(in))),
+        new Type(
+                75,
+                Request.TakeOver.class,
+                in -> new Request.TakeOver(in.readUuid(), in.readList(ByteReader::readUnsignedByte), in.readBoolean())),
         new Type(71, ReplicaStatus.class, ReplicaStatus::decode),
         new Type(21, Request.GetIntakeStatus.class, in -> new Request.GetIntakeStatus()),
         new Type(72, IntakeStatus.class, IntakeStatus::decode),

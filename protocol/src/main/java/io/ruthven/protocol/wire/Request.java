@@ -119,6 +119,20 @@ public sealed interface Request extends Message {
         }
     }
 
+    /**
+     * Makes a learner one of the {@code voterIds} of the new cluster {@code clusterId}; answered by {@link Response.Done}.
+     *
+     * @param isCheckOnly whether the learner only says whether it would. Every learner gets that request first
+     */
+    record TakeOver(UUID clusterId, List<Integer> voterIds, boolean isCheckOnly) implements Request {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            writer.writeUuid(clusterId)
+                    .writeList(voterIds, (id, output) -> output.writeByte(id))
+                    .writeBoolean(isCheckOnly);
+        }
+    }
+
     /** Starts a transfer to {@code replicaId}, or to any follower if 0; answered by {@link Response.Done}. */
     record TransferLeadership(int replicaId) implements Request {
         @Override

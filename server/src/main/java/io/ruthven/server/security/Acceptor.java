@@ -157,7 +157,11 @@ public final class Acceptor {
 
     /** Runs on {@code owner} until the connection closes, whichever side closes it. */
     private void scheduleRevocationCheck(
-            EventLoop owner, Connection connection, ConnectionHandler handler, Credential credential) {
+            EventLoop owner,
+            Connection connection,
+            ConnectionHandler handler,
+            Credential credential,
+            @Nullable UUID clusterId) {
         owner.schedule(REVOCATION_CHECK_INTERVAL_NS, () -> {
             if (!connection.isClosed() && !registry.contains(credential)) {
                 String name = credential.principal().name();
@@ -168,10 +172,17 @@ public final class Acceptor {
                 connection.close();
                 handler.onClosed("credential revoked");
             }
+            if (!connection.isClosed()
+                    && clusterId != null
+                    && !clusterId.equals(membership.get().getClusterId())) {
+                // The peer has verified the cluster ID only in the handshake.
+                connection.close();
+                handler.onClosed("this replica no longer belongs to cluster " + clusterId);
+            }
             if (connection.isClosed()) {
                 connectionCount.decrementAndGet();
             } else {
-                scheduleRevocationCheck(owner, connection, handler, credential);
+                scheduleRevocationCheck(owner, connection, handler, credential, clusterId);
             }
         });
     }
@@ -281,17 +292,20 @@ public final class Acceptor {
 
                 sendMessage(new Welcome(ownClusterId, hello.protocolVersion()));
                 moveConnection(
-                        router.apply(hello.purpose(), credential.principal()), credential, hello.protocolVersion());
+                        router.apply(hello.purpose(), credential.principal()),
+                        credential,
+                        hello.protocolVersion(),
+                        ownClusterId);
             }
         }
 
-        private void moveConnection(Route route, Credential credential, int protocolVersion) {
+        private void moveConnection(Route route, Credential credential, int protocolVersion, @Nullable UUID clusterId) {
             pendingHandshakes.remove(this);
             connectionCount.incrementAndGet();
             connection.setFrameLimit(Connection.MAX_FRAME_BYTES);
             connection.moveTo(route.loop(), moved -> {
                 ConnectionHandler handler = route.handlerFactory().createHandler(moved, protocolVersion);
-                scheduleRevocationCheck(route.loop(), moved, handler, credential);
+                scheduleRevocationCheck(route.loop(), moved, handler, credential, clusterId);
                 return handler;
             });
         }

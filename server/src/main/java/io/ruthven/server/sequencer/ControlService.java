@@ -29,6 +29,9 @@ record ControlService(
         if (request instanceof Request.GetIntakeStatus) {
             return getIntakeStatus();
         }
+        if (request instanceof Request.TakeOver takeOver) {
+            return raft.answerTakeover(takeOver, applier);
+        }
         return request instanceof Request.GetStatus
                 ? getStatus()
                 : raft.getRole().answerOperatorRequest(request);

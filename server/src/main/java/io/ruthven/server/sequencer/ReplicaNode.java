@@ -6,13 +6,17 @@ import io.ruthven.consensus.LearnerProgress;
 import io.ruthven.consensus.LogEntry;
 import io.ruthven.consensus.Membership;
 import io.ruthven.consensus.RaftHost;
+import io.ruthven.consensus.RaftLog;
 import io.ruthven.consensus.RaftNode;
 import io.ruthven.consensus.RaftStatus;
 import io.ruthven.consensus.ReplicatedLog;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.Response;
 import io.ruthven.runtime.Connection;
 import io.ruthven.runtime.ConnectionHandler;
 import io.ruthven.server.learner.LearnerNode;
 import io.ruthven.server.learner.UpstreamFileSource;
+import io.ruthven.server.sequencer.apply.Applier;
 import io.ruthven.server.sequencer.context.SequencerEnvironment;
 import io.ruthven.server.sequencer.health.ResourcePressure;
 import io.ruthven.server.store.PeerFileSources;
@@ -32,11 +36,20 @@ import org.jspecify.annotations.Nullable;
  * returns to a {@link LearnerNode}; outside the voter list the leader feeds it.
  */
 final class ReplicaNode implements ReplicatedLog {
+    private static final class ClosedHandler implements ConnectionHandler {
+        @Override
+        public void onFrame(byte[] buffer, int offset, int length) {}
+
+        @Override
+        public void onClosed(String reason) {}
+    }
+
     private final SequencerEnvironment environment;
     private final RaftHost host;
     private volatile ReplicatedLog node;
     private @Nullable Function<RaftNode, VoterRole> voterRoleFactory;
     private @Nullable ReplicaRole role;
+    private boolean expectsTakeover;
 
     ReplicaNode(SequencerEnvironment environment, RaftHost host) {
         this.environment = environment;
@@ -88,22 +101,58 @@ final class ReplicaNode implements ReplicatedLog {
     }
 
     ConnectionHandler acceptPeer(int peerId, Connection connection) {
+        if (expectsTakeover && getClusterId() == null) {
+            // The peer has started the new cluster first. An empty disk that joined it now would know no voters.
+            connection.close();
+            return new ClosedHandler();
+        }
         joinConsensus();
         return getRole().getLink(peerId).acceptConnection(connection);
     }
 
     private void joinConsensus() {
         if (node instanceof LearnerNode learner) {
-            LearnerProgress progress = learner.stopFollowing();
-            RaftNode voter = createRaftNode();
-            node = voter;
-            role = Objects.requireNonNull(voterRoleFactory).apply(voter);
-            voter.continueLearner(progress);
-            learner.listPendingReads().forEach(voter::requestReadIndex);
-            role.start();
+            replaceLearner(learner, learner.stopFollowing());
             host.onStatusChanged(
                     "FOLLOWER: ready to vote, because a voter has connected or the log lists this replica");
         }
+    }
+
+    Response answerTakeover(Request.TakeOver request, Applier applier) {
+        return new Takeover(environment, this, applier).answerRequest(request);
+    }
+
+    boolean isLearnerNode() {
+        return node instanceof LearnerNode;
+    }
+
+    void expectTakeover() {
+        expectsTakeover = true;
+    }
+
+    /** Requires {@link #isLearnerNode}. Nothing is acknowledged in the new cluster yet, so no disk counts as damaged. */
+    void startCluster(UUID clusterId, List<Integer> voterIds) {
+        LearnerNode learner = (LearnerNode) node;
+        LearnerProgress progress = learner.stopFollowing();
+        RaftLog log = environment.log();
+        // A positive term makes the cluster ID final, and the next process a voter whatever its configuration says.
+        long term = Math.max(1, log.getTermAt(log.getLastIndex()));
+        log.saveHardState(new HardState(environment.replicaId(), voterIds, clusterId, term, null, false));
+        replaceLearner(
+                learner,
+                new LearnerProgress(
+                        progress.applied(), progress.commitIndex(), progress.isLoaded(), progress.isLoading(), false));
+        host.onStatusChanged("RECOVERING: an operator has made the learners " + voterIds
+                + " the voters of the new cluster " + clusterId);
+    }
+
+    private void replaceLearner(LearnerNode learner, LearnerProgress progress) {
+        RaftNode voter = createRaftNode();
+        node = voter;
+        role = Objects.requireNonNull(voterRoleFactory).apply(voter);
+        voter.continueLearner(progress);
+        learner.listPendingReads().forEach(voter::requestReadIndex);
+        role.start();
     }
 
     private RaftNode createRaftNode() {

@@ -20,8 +20,8 @@ final class ControlAudit {
         }
         return (response, onCopied) -> {
             String outcome = response instanceof Failure failure ? "refused: " + failure.message() : "accepted";
-            // A change is repeated while it waits, and Raft logs its entry.
-            boolean isWaiting = request instanceof Request.ChangeMembership
+            // These requests are repeated while they wait.
+            boolean isWaiting = (request instanceof Request.ChangeMembership || request instanceof Request.TakeOver)
                     && response instanceof Failure failure
                     && failure.code().isRetryable();
             if (!isWaiting) {
