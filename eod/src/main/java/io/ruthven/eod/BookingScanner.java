@@ -160,7 +160,7 @@ public record BookingScanner(JobContext context, @Nullable Path extractsDirector
             if (next != null
                     && !bookedDates.contains(date)
                     && Manifest.readFile(next.getValue()).getTradeDate().isAfter(firstDate)) {
-                try (Cut cut = CutFile.readCut(next.getValue().resolveSibling(Extract.CUT_STEM + ".cut"))) {
+                try (Cut cut = CutFile.openCut(next.getValue().resolveSibling(Extract.CUT_STEM + ".cut"))) {
                     if (cut.getHeader().previousEndOfDayPosition() > entry.getKey()) {
                         throw new EndOfDayException(subject + "extract of the end of day after " + date);
                     }

@@ -29,7 +29,7 @@ public final class DateLocator {
         if (earlierCut.isEmpty()) {
             return 1;
         }
-        try (Cut cut = context.downloadCut(earlierCut.get().position())) {
+        try (Cut cut = context.downloadFirstSlice(earlierCut.get().position())) {
             return findFirstPosition(cut.decodeSources(), cut.getPosition(), firstDate);
         } catch (CompletionException e) {
             JobContext.requireErrorCode(e, ErrorCode.CUT_EXPIRED);

@@ -1,6 +1,7 @@
 package io.ruthven.eod;
 
 import io.ruthven.client.RetirementClient;
+import io.ruthven.client.file.OutputFile;
 import io.ruthven.eod.DateCloser.Closing;
 import io.ruthven.eod.EndOfDayRequest.Option;
 import io.ruthven.protocol.command.Booking;
@@ -21,9 +22,12 @@ import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.history.HistoryFilter;
+import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +37,7 @@ import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Pins the cut of a trade date, writes its extract, archives and closes the earlier dates, and retires expired
@@ -55,8 +60,63 @@ public final class EndOfDayJob {
         this.tradeDate = request.tradeDate();
     }
 
-    /** Returns the manifest that it wrote last. */
+    /** Returns the manifest that it wrote last or, for only some slices, one that lists their files. */
     public Manifest run() throws IOException {
+        SliceRange slices = request.slices();
+        if (slices != null && !slices.equals(EndOfDayRequest.ALL_SLICES)) {
+            SliceRange allSlices = SliceRange.ofAll(context.getSliceCount());
+            if (slices.last() > allSlices.last()) {
+                throw new EndOfDayException("slices " + slices + " do not exist; the cluster has slices " + allSlices);
+            }
+            if (!slices.equals(allSlices)) {
+                return writeSlices(slices);
+            }
+        }
+        return runAllSteps();
+    }
+
+    /** Takes no lock, so that other processes can write other slices meanwhile. */
+    private Manifest writeSlices(SliceRange slices) throws IOException {
+        Path directory = OutputFile.createDirectories(request.outputDirectory());
+        Extract extract = new Extract(directory, tradeDate, sync);
+        extract.checkCluster(context, request);
+        if (extract.findRestoreCheck().isPresent()) {
+            throw new EndOfDayException("the output directory " + directory
+                    + " holds an extract from before a restore; pass --slices without a range, which compares the two");
+        }
+        ClosingGuard guard = new ClosingGuard(context, request);
+        guard.waitUntilIdle();
+        CutInfo pinnedCut = pinCut(guard, selectMarksVersion(extract));
+        Manifest manifest;
+        try (OutputFile file = new OutputFile(directory.resolve(Extract.CUT_STEM + "-" + slices + ".cut"));
+                Cut intactCut = extract.findIntactCut(pinnedCut).orElse(null);
+                Cut cut = intactCut != null ? intactCut.selectSlices(slices) : downloadCut(pinnedCut, slices, file)) {
+            manifest = new RevisionWriter(context, request, directory, getEndOfDay(pinnedCut)).writeSlices(cut);
+        }
+        sync.syncDirectory();
+        return manifest;
+    }
+
+    /** Writes the missing files that depend on the cut alone, and returns a manifest that lists them. */
+    private Manifest writeRevision(Extract extract, Path directory, CutInfo pinnedCut) throws IOException {
+        Path cutFile = directory.resolve(Extract.CUT_STEM + ".cut");
+        Cut intactCut = extract.findIntactCut(pinnedCut).orElse(null);
+        try (OutputFile file = intactCut != null ? null : new OutputFile(cutFile);
+                Cut cut = file != null ? downloadCut(pinnedCut, null, file) : Objects.requireNonNull(intactCut)) {
+            Manifest manifest = extract.selectManifest(context, cut, getEndOfDay(pinnedCut));
+            if (file != null) {
+                file.commit();
+            } else if (!Files.exists(cutFile)) {
+                // It has moved aside with the extract from before a restore.
+                OutputFile.writeFile(cutFile, cut::writeTo);
+            }
+            manifest.addFile(cutFile);
+            new RevisionWriter(context, request, directory, getEndOfDay(pinnedCut)).writeFiles(manifest, cut);
+            return manifest;
+        }
+    }
+
+    private Manifest runAllSteps() throws IOException {
         try (DirectoryLock lock = DirectoryLock.acquire(request.outputDirectory())) {
             Extract extract = new Extract(lock.getDirectory(), tradeDate, sync);
             ClosingGuard guard = new ClosingGuard(context, request);
@@ -64,13 +124,10 @@ public final class EndOfDayJob {
             extract.checkCluster(context, request);
             boolean isIdle = guard.waitUntilIdle().isPresent();
             String marksVersion = selectMarksVersion(extract);
-            extract.findRestoreCheck().ifPresent(check -> check.checkBeforePin(marksVersion));
-            CutInfo pinnedCut = pinCut(guard, marksVersion);
-            EndOfDay endOfDay = getEndOfDay(pinnedCut);
-            Manifest manifest;
-            try (Cut cut = extract.findIntactCut(pinnedCut).orElseGet(() -> downloadCut(pinnedCut))) {
-                manifest = extract.writeCut(context, cut, endOfDay);
+            if (extract.findRestoreCheck().isPresent()) {
+                extract.findRestoreCheck().get().checkBeforePin(marksVersion);
             }
+            Manifest manifest = writeRevision(extract, lock.getDirectory(), pinCut(guard, marksVersion));
             boolean awaitsLaterExtract = !request.hasOption(Option.CONFIRM) && extract.hasForeignDeferredDate();
             if (awaitsLaterExtract) {
                 context.onWarning()
@@ -162,9 +219,9 @@ public final class EndOfDayJob {
         return pinnedCut;
     }
 
-    private Cut downloadCut(CutInfo pinnedCut) {
+    private Cut downloadCut(CutInfo pinnedCut, @Nullable SliceRange slices, OutputFile file) throws IOException {
         try {
-            return context.downloadCut(pinnedCut.position());
+            return context.downloadCut(pinnedCut.position(), slices, file);
         } catch (CompletionException e) {
             JobContext.requireErrorCode(e, ErrorCode.MEMORY_FULL);
             throw new EndOfDayException("cannot download the pinned cut: "

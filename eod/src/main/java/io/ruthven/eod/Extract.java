@@ -1,19 +1,12 @@
 package io.ruthven.eod;
 
 import io.ruthven.client.file.OutputFile;
-import io.ruthven.eod.history.HistoryCsv;
-import io.ruthven.export.CsvExporter;
-import io.ruthven.export.ParquetExporter;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.EndOfDay;
 import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutFile;
-import io.ruthven.protocol.cut.RowSelection;
-import io.ruthven.protocol.history.HistoryFilter;
-import io.ruthven.protocol.wire.ErrorCode;
-import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.risk.scenario.SplitHistory;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -27,7 +20,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,19 +30,23 @@ import org.jspecify.annotations.Nullable;
 public final class Extract {
     static final String MANIFEST_NAME = "manifest.json";
     static final String INCOMPLETE_MANIFEST_NAME = "incomplete.json";
-    private static final String LATER_CHANGES_NAME = "later-dated-changes.csv";
+    static final String LATER_CHANGES_NAME = "later-dated-changes.csv";
     static final String CUT_STEM = "positions";
-    private static final String SPLITS_NAME =
+    static final String SPLITS_NAME =
             SplitHistory.getSidecarFile(Path.of(CUT_STEM + ".cut")).toString();
-    private static final String VIEW_STEM = "trade-date-positions";
-    private static final String VIEW_SPLITS_NAME =
+    static final String VIEW_STEM = "trade-date-positions";
+    static final String VIEW_SPLITS_NAME =
             SplitHistory.getSidecarFile(Path.of(VIEW_STEM + ".cut")).toString();
-    private static final List<String> REVISION_FILE_NAMES = Stream.concat(
-                    Stream.of(CUT_STEM, VIEW_STEM)
-                            .flatMap(stem ->
-                                    Stream.of(".cut", ".csv", ".parquet").map(stem::concat)),
-                    Stream.of(LATER_CHANGES_NAME, SPLITS_NAME, VIEW_SPLITS_NAME))
-            .toList();
+    private static final List<String> REVISION_FILE_NAMES = List.of(
+            CUT_STEM + ".cut",
+            CUT_STEM + ".csv",
+            CUT_STEM + ".parquet",
+            SPLITS_NAME,
+            LATER_CHANGES_NAME,
+            VIEW_STEM + ".cut",
+            VIEW_STEM + ".csv",
+            VIEW_STEM + ".parquet",
+            VIEW_SPLITS_NAME);
 
     private final Path directory;
     private final LocalDate tradeDate;
@@ -62,7 +58,7 @@ public final class Extract {
     /** Null unless {@link #checkCluster} has found that another cluster wrote the existing extract. */
     private @Nullable RestoreCheck restoreCheck;
 
-    /** Checks that the locked {@code directory} holds no other date, so that a wrong path fails before anything is pinned. */
+    /** Checks that {@code directory} holds no other date, so that a wrong path fails before anything is pinned. */
     Extract(Path directory, LocalDate tradeDate, DirectorySync sync) throws IOException {
         this.sync = sync;
         this.directory = directory;
@@ -71,8 +67,11 @@ public final class Extract {
         incompleteManifestFile = directory.resolve(INCOMPLETE_MANIFEST_NAME);
         Path file = Files.exists(manifestFile) ? manifestFile : incompleteManifestFile;
         existing = Files.exists(file) ? Manifest.readFile(file) : null;
-        if (existing != null && !existing.getTradeDate().equals(tradeDate)) {
-            throw describeConflict("the extract of " + existing.getTradeDate());
+        Manifest anyManifest = existing != null
+                ? existing
+                : SliceDirectory.findAnyManifest(directory).orElse(null);
+        if (anyManifest != null && !anyManifest.getTradeDate().equals(tradeDate)) {
+            throw describeConflict("the extract of " + anyManifest.getTradeDate());
         }
     }
 
@@ -94,16 +93,27 @@ public final class Extract {
 
     /** Returns the verified {@link TradeDateView} of the complete extract in {@code directory}. */
     public static Cut readTradeDateView(Path directory) throws IOException {
+        return loadTradeDateView(directory, false);
+    }
+
+    /** Does the same like {@link CutFile#openCut}. */
+    public static Cut openTradeDateView(Path directory) throws IOException {
+        return loadTradeDateView(directory, true);
+    }
+
+    private static Cut loadTradeDateView(Path directory, boolean keepsFile) throws IOException {
         Manifest manifest = Manifest.readFile(directory.resolve(MANIFEST_NAME));
         Path viewFile = directory.resolve(VIEW_STEM + ".cut");
         // A cut without later-dated bookings is its own view.
         Path file = manifest.listsFile(viewFile) ? viewFile : directory.resolve(CUT_STEM + ".cut");
-        Cut cut = CutFile.readCut(file);
+        Cut cut = keepsFile ? CutFile.openCut(file) : CutFile.readCut(file);
         if (!manifest.matchesFile(file)) {
+            cut.close();
             throw new IOException(file + " does not match its checksum in " + MANIFEST_NAME);
         }
         if (!OpenDate.groupSources(cut.decodeSources(), manifest.getTradeDate()::isBefore)
                 .isEmpty()) {
+            cut.close();
             throw new IOException(
                     file + " includes later-dated changes and the extract has no positions by trade date; run eod for "
                             + manifest.getTradeDate() + " again with this directory");
@@ -160,56 +170,28 @@ public final class Extract {
             return Optional.empty();
         }
         try {
-            return Optional.of(CutFile.readCut(cutFile))
-                    .filter(cut -> cut.getChecksum().equals(pinnedCut.checksum()));
+            Cut cut = CutFile.openCut(cutFile);
+            if (cut.getChecksum().equals(pinnedCut.checksum())) {
+                return Optional.of(cut);
+            }
+            cut.close();
+            return Optional.empty();
         } catch (MalformedDataException e) {
             return Optional.empty();
         }
     }
 
-    /** Writes the missing files that depend on the cut alone, and returns a manifest that lists them. */
-    Manifest writeCut(JobContext context, Cut cut, EndOfDay endOfDay) throws IOException {
-        Manifest manifest = existing != null
+    /** Returns the manifest of {@code cut}, after moving the files of an earlier revision or another cluster aside. */
+    Manifest selectManifest(JobContext context, Cut cut, EndOfDay endOfDay) throws IOException {
+        return existing != null
                         && restoreCheck == null
                         && existing.getChecksum().equals(cut.getChecksum())
                 ? existing
                 : startRevision(context, cut, endOfDay);
-        writeExports(manifest, CUT_STEM, cut, cut);
-        SplitHistory splits = SplitSidecar.fetchSplits(context.client(), context.awaiter(), cut);
-        if (splits.isKnown()) {
-            writeFile(manifest, SPLITS_NAME, output -> splits.writeSidecar(cut, output));
-        }
-        List<OpenDate> laterDates = OpenDate.groupSources(cut.decodeSources(), tradeDate::isBefore);
-        try {
-            writeFile(
-                    manifest,
-                    LATER_CHANGES_NAME,
-                    output -> HistoryCsv.SPREADSHEET.exportRange(
-                            context.openHistory(),
-                            OpenDate.findFirstPosition(laterDates),
-                            OpenDate.findLastPosition(laterDates),
-                            HistoryFilter.ofDatesAfter(tradeDate),
-                            output,
-                            context.startProgress("later-dated changes exported")));
-            manifest.setLaterChangesName(LATER_CHANGES_NAME);
-            Cut view = TradeDateView.computeView(cut, tradeDate, context);
-            writeExports(manifest, VIEW_STEM, view, cut);
-            if (splits.isKnown()) {
-                writeFile(
-                        manifest,
-                        VIEW_SPLITS_NAME,
-                        output -> splits.forTradeDate(tradeDate).writeSidecar(view, output));
-            }
-        } catch (CompletionException e) {
-            JobContext.requireErrorCode(e, ErrorCode.NOT_FOUND);
-            context.onWarning()
-                    .accept("cannot compute the positions by trade date: "
-                            + RequestFailedException.fromCause(e).getMessage());
-        }
-        return manifest;
     }
 
     void writeManifest(Manifest manifest) throws IOException {
+        manifest.orderFiles(REVISION_FILE_NAMES);
         manifest.writeFile(manifestFile);
         Files.deleteIfExists(incompleteManifestFile);
         sync.syncDirectory();
@@ -244,7 +226,9 @@ public final class Extract {
             for (LocalDate date : existing.getClosedDates()) {
                 existing.requireIntactArchive(FillArchive.resolveFile(directory, date));
             }
-            moveToSubdirectory(existing, "revision-" + existing.getRevision(), REVISION_FILE_NAMES);
+            List<String> names = new ArrayList<>(REVISION_FILE_NAMES);
+            names.add(SliceDirectory.getName(existing.getRevision()));
+            moveToSubdirectory(existing, "revision-" + existing.getRevision(), names);
         } else {
             throw describeConflict("revision " + existing.getRevision() + " with the cut " + existing.getChecksum()
                     + ", but the cluster's revision " + endOfDay.revision() + " is " + cut.getChecksum());
@@ -286,8 +270,12 @@ public final class Extract {
     /** Without a manifest, only the cut file can show that existing files belong to {@code cut}. */
     private void requireNoForeignFiles(Cut cut) throws IOException {
         Path cutFile = directory.resolve(CUT_STEM + ".cut");
-        if (Files.exists(cutFile) && CutFile.readCut(cutFile).getChecksum().equals(cut.getChecksum())) {
-            return;
+        if (Files.exists(cutFile)) {
+            try (Cut other = CutFile.openCut(cutFile)) {
+                if (other.getChecksum().equals(cut.getChecksum())) {
+                    return;
+                }
+            }
         }
         for (String name : REVISION_FILE_NAMES) {
             if (Files.exists(directory.resolve(name))) {
@@ -299,7 +287,8 @@ public final class Extract {
     /** Archives belong to every revision, but to one cluster, except those of {@code keptDates}. */
     private List<String> listClusterFileNames(Set<LocalDate> keptDates) throws IOException {
         List<String> names = new ArrayList<>(REVISION_FILE_NAMES);
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "{fills-*.csv.gz,revision-*}")) {
+        try (DirectoryStream<Path> files =
+                Files.newDirectoryStream(directory, "{fills-*.csv.gz,revision-*," + SliceDirectory.NAME_GLOB + "}")) {
             files.forEach(file -> names.add(String.valueOf(file.getFileName())));
         }
         keptDates.forEach(date -> names.remove(
@@ -342,24 +331,6 @@ public final class Extract {
             Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
         } else {
             Files.move(source, target);
-        }
-    }
-
-    /** A view has the accounts and instruments of {@code pinnedCut}, but not their attributes. */
-    private void writeExports(Manifest manifest, String stem, Cut cut, Cut pinnedCut) throws IOException {
-        writeFile(manifest, stem + ".cut", cut::writeTo);
-        writeFile(manifest, stem + ".csv", output -> CsvExporter.exportRows(cut, pinnedCut, RowSelection.ALL, output));
-        writeFile(
-                manifest,
-                stem + ".parquet",
-                output -> ParquetExporter.exportRows(cut, pinnedCut, RowSelection.ALL, output));
-    }
-
-    private void writeFile(Manifest manifest, String name, OutputFile.ContentWriter writer) throws IOException {
-        Path file = directory.resolve(name);
-        if (!manifest.matchesFile(file)) {
-            OutputFile.writeFile(file, writer);
-            manifest.addFile(file);
         }
     }
 

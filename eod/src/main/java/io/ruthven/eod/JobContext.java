@@ -2,6 +2,8 @@ package io.ruthven.eod;
 
 import io.ruthven.client.Awaiter;
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.cut.CutBatches;
+import io.ruthven.client.file.OutputFile;
 import io.ruthven.client.history.HistoryClient;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Command;
@@ -10,11 +12,15 @@ import io.ruthven.protocol.command.CutPage;
 import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutFile;
+import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.protocol.wire.ClusterHealth;
 import io.ruthven.protocol.wire.ClusterHealth.Availability;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.RequestFailedException;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
@@ -26,14 +32,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What blocking code needs to work with a cluster.
  *
- * @param cutReader downloads the cut at a position
+ * @param cutReader downloads slices of the cut at a position
  * @param workers converts and verifies pages of history in parallel
  * @param progressFactory given the unit of a long step, returns the receiver of its growing count
  * @param onWarning receives what the operator should know about a run that succeeds
@@ -41,7 +47,7 @@ import java.util.random.RandomGenerator;
  */
 public record JobContext(
         RuthvenClient client,
-        LongFunction<CompletableFuture<Cut>> cutReader,
+        CutBatches.Downloader cutReader,
         Executor workers,
         Awaiter awaiter,
         Function<String, LongConsumer> progressFactory,
@@ -50,7 +56,7 @@ public record JobContext(
     /** Sleeps only with {@link Awaiter#BLOCKING}, because any other {@code awaiter} runs in virtual time. */
     public JobContext(
             RuthvenClient client,
-            LongFunction<CompletableFuture<Cut>> cutReader,
+            CutBatches.Downloader cutReader,
             Executor workers,
             Awaiter awaiter,
             Function<String, LongConsumer> progressFactory,
@@ -76,7 +82,8 @@ public record JobContext(
             RuthvenClient client, Function<String, LongConsumer> progressFactory, Consumer<String> onWarning) {
         return new JobContext(
                 client,
-                position -> client.getCutClient().getCut(position),
+                (position, slices) ->
+                        CutBatches.Downloader.of(client.getCutClient()).downloadSlices(position, slices),
                 ForkJoinPool.commonPool(),
                 Awaiter.BLOCKING,
                 progressFactory,
@@ -133,8 +140,24 @@ public record JobContext(
                 });
     }
 
-    Cut downloadCut(long position) {
-        return awaiter.await(cutReader.apply(position));
+    /** Downloads the header and the reference data of a cut, which come with its first slice. */
+    Cut downloadFirstSlice(long position) {
+        return awaiter.await(cutReader.downloadSlices(position, new SliceRange(0, 0)));
+    }
+
+    /** Downloads {@code slices} of a cut, or all, to {@code file} without committing it, and opens them there. */
+    Cut downloadCut(long position, @Nullable SliceRange slices, OutputFile file) throws IOException {
+        int firstSlice = slices == null ? 0 : slices.first();
+        try (Cut first = awaiter.await(cutReader.downloadSlices(position, new SliceRange(firstSlice, firstSlice)));
+                OutputStream output = file.openStream()) {
+            new CutBatches(cutReader, awaiter)
+                    .writeFile(first, slices == null ? SliceRange.ofAll(first.getSliceCount()) : slices, output);
+        }
+        return CutFile.openSlices(file.getTemporaryPath());
+    }
+
+    int getSliceCount() {
+        return isSharded() ? awaiter.await(client.getSliceMap()).value().getSliceCount() : 1;
     }
 
     /** Rethrows {@code failure} unless the cluster answered with {@code expectedCode}. */

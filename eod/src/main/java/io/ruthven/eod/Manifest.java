@@ -9,13 +9,16 @@ import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.PendingAmendment;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutHeader;
+import io.ruthven.protocol.slice.SliceRange;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
@@ -36,8 +39,28 @@ public final class Manifest {
 
     /** Returns a manifest that identifies {@code cut} and lists no file yet. */
     static Manifest describeCut(Cut cut, EndOfDay endOfDay) {
+        ObjectNode json = identifyCut(cut, endOfDay);
+        ArrayNode openDates = json.putArray("open_dates");
+        for (OpenDate date : OpenDate.groupSources(cut.decodeSources(), date -> true)) {
+            openDates.addObject().put("trade_date", date.tradeDate().toString()).put("fill_count", date.getFillCount());
+        }
+        json.putNull("later_dated_changes").putNull("late_fill_count").put("retired_instrument_count", 0);
+        Stream.of("pending_amendments", "closed_dates", "unverified_dates").forEach(json::putArray);
+        json.putObject(FILES);
+        return new Manifest(json);
+    }
+
+    /** Does the same for the exports of {@code slices}, without the fields of the other steps. */
+    static Manifest describeSlices(Cut cut, EndOfDay endOfDay, SliceRange slices) {
+        Manifest manifest = new Manifest(identifyCut(cut, endOfDay));
+        manifest.setSlices(slices, cut.getSliceCount());
+        manifest.json.putObject(FILES);
+        return manifest;
+    }
+
+    private static ObjectNode identifyCut(Cut cut, EndOfDay endOfDay) {
         CutHeader header = cut.getHeader();
-        ObjectNode json = JsonMapper.shared()
+        return JsonMapper.shared()
                 .createObjectNode()
                 .put("position", cut.getPosition())
                 .put("row_count", cut.getRowCount())
@@ -49,14 +72,6 @@ public final class Manifest {
                 .put("cluster_id", header.clusterId().toString())
                 .put("trade_date", endOfDay.tradeDate().toString())
                 .put("revision", endOfDay.revision());
-        ArrayNode openDates = json.putArray("open_dates");
-        for (OpenDate date : OpenDate.groupSources(cut.decodeSources(), date -> true)) {
-            openDates.addObject().put("trade_date", date.tradeDate().toString()).put("fill_count", date.getFillCount());
-        }
-        json.putNull("later_dated_changes").putNull("late_fill_count").put("retired_instrument_count", 0);
-        Stream.of("pending_amendments", "closed_dates", "unverified_dates").forEach(json::putArray);
-        json.putObject(FILES);
-        return new Manifest(json);
     }
 
     static Manifest readFile(Path file) throws IOException {
@@ -148,7 +163,7 @@ public final class Manifest {
     boolean matchesFile(Path file) throws IOException {
         return listsFile(file)
                 && Files.isRegularFile(file)
-                && json.path(FILES).path(getName(file)).asString().equals(FileChecksums.computeSha256(List.of(file)));
+                && getFileChecksum(file).equals(FileChecksums.computeSha256(List.of(file)));
     }
 
     void requireIntactArchive(Path file) throws IOException {
@@ -159,7 +174,35 @@ public final class Manifest {
     }
 
     void addFile(Path file) throws IOException {
-        json.withObjectProperty(FILES).put(getName(file), FileChecksums.computeSha256(List.of(file)));
+        putChecksum(getName(file), FileChecksums.computeSha256(List.of(file)));
+    }
+
+    /** {@code name} is relative to the manifest's directory. */
+    void putChecksum(String name, String checksum) {
+        json.withObjectProperty(FILES).put(name, checksum);
+    }
+
+    String getFileChecksum(Path file) {
+        return json.path(FILES).path(getName(file)).asString();
+    }
+
+    Map<String, String> getFileChecksums() {
+        Map<String, String> checksums = new LinkedHashMap<>();
+        json.path(FILES).forEachEntry((name, checksum) -> checksums.put(name, checksum.asString()));
+        return checksums;
+    }
+
+    /** Lists {@code firstNames} before the other files, whatever the order in which they were written. */
+    void orderFiles(List<String> firstNames) {
+        Map<String, String> checksums = getFileChecksums();
+        json.putObject(FILES);
+        Stream.concat(firstNames.stream(), checksums.keySet().stream())
+                .filter(checksums::containsKey)
+                .forEach(name -> putChecksum(name, Objects.requireNonNull(checksums.get(name))));
+    }
+
+    void setSlices(SliceRange slices, int sliceCount) {
+        json.put("slice_count", sliceCount).put("slices", slices.toString());
     }
 
     void setLaterChangesName(String name) {

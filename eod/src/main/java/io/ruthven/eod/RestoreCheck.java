@@ -1,5 +1,6 @@
 package io.ruthven.eod;
 
+import io.ruthven.client.file.OutputFile;
 import io.ruthven.eod.EndOfDayRequest.Option;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.CreateCut;
@@ -23,6 +24,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Compares a restored cluster with the extract {@code existing} in {@code directory}, which precedes the restore. */
 record RestoreCheck(JobContext context, EndOfDayRequest request, Path directory, Manifest existing) {
@@ -60,7 +62,7 @@ record RestoreCheck(JobContext context, EndOfDayRequest request, Path directory,
     }
 
     /** Refuses to replace the extract by a {@code cut} with other figures, except in a restatement. */
-    void checkReplacement(Cut cut, EndOfDay endOfDay) {
+    void checkReplacement(Cut cut, EndOfDay endOfDay) throws IOException {
         boolean isCutOfBackup =
                 !cut.getHeader().clusterId().equals(context.client().getClusterId());
         if (!request.hasOption(Option.RESTATE) && isCutOfBackup && endOfDay.revision() < existing.getRevision()) {
@@ -72,7 +74,7 @@ record RestoreCheck(JobContext context, EndOfDayRequest request, Path directory,
     }
 
     /** Compares an ordinary cut, because the next end of day would take the pin of a refused run for a completed one. */
-    void checkBeforePin(String marksVersion) {
+    void checkBeforePin(String marksVersion) throws IOException {
         LedgerSummary summary = context.readSummary();
         if (request.hasOption(Option.RESTATE)
                 || request.tradeDate().isBefore(summary.firstOpenDate())
@@ -89,13 +91,14 @@ record RestoreCheck(JobContext context, EndOfDayRequest request, Path directory,
         }
         // The pin fails for the same reason, and explains it.
         if (result.isSuccess()) {
-            try (Cut cut = context.downloadCut(result.position())) {
+            try (OutputFile file = new OutputFile(directory.resolve(Extract.CUT_STEM + ".cut"));
+                    Cut cut = context.downloadCut(result.position(), null, file)) {
                 checkFigures(cut);
             }
         }
     }
 
-    private void checkFigures(Cut cut) {
+    private void checkFigures(Cut cut) throws IOException {
         List<String> differences = listDifferences(cut);
         if (differences.isEmpty()) {
             return;
@@ -117,7 +120,7 @@ record RestoreCheck(JobContext context, EndOfDayRequest request, Path directory,
         existing.getOpenDateFillCounts().forEach((date, count) -> counts.put(new CountKey(date, ALL_SOURCES), count));
         Path cutFile = directory.resolve(Extract.CUT_STEM + ".cut");
         if (existing.matchesFile(cutFile)) {
-            try (Cut cut = CutFile.readCut(cutFile)) {
+            try (Cut cut = CutFile.openCut(cutFile)) {
                 cut.decodeSources()
                         .forEach(totals ->
                                 counts.put(new CountKey(totals.tradeDate(), totals.source()), totals.fillCount()));
@@ -131,29 +134,43 @@ record RestoreCheck(JobContext context, EndOfDayRequest request, Path directory,
         return counts;
     }
 
-    private List<String> listDifferences(Cut cut) {
+    private List<String> listDifferences(Cut cut) throws IOException {
         if (existing.getChecksum().equals(cut.getChecksum()) || !Extract.existsIn(directory)) {
             return List.of();
         }
-        String cause;
-        try (Cut earlierView = Extract.readTradeDateView(directory)) {
-            ViewComparison comparison =
-                    new ViewComparison(earlierView, TradeDateView.computeView(cut, request.tradeDate(), context));
-            boolean hasOtherMarks =
-                    !request.marksVersion().isEmpty() && !request.marksVersion().equals(existing.getMarksVersion());
-            return Stream.of(
-                            comparison.describeRows(),
-                            comparison.describeDefinitions(),
-                            hasOtherMarks ? Stream.<String>empty() : comparison.describeMarks())
-                    .flatMap(differences -> differences)
-                    .limit(MAX_LISTED_COUNT + 1)
-                    .toList();
-        } catch (IOException | MalformedDataException e) {
-            cause = e.getMessage();
+        try (OutputFile viewFile = new OutputFile(directory.resolve(Extract.VIEW_STEM + ".cut"))) {
+            Cut earlierView;
+            try {
+                earlierView = Extract.openTradeDateView(directory);
+            } catch (IOException | MalformedDataException e) {
+                return skipComparison(e.getMessage());
+            }
+            try (earlierView;
+                    Cut view = TradeDateView.listLaterDates(cut, request.tradeDate())
+                                    .isEmpty()
+                            ? null
+                            : TradeDateView.writeView(cut, request.tradeDate(), context, viewFile)) {
+                return compareViews(new ViewComparison(earlierView, view == null ? cut : view));
+            }
         } catch (CompletionException e) {
             JobContext.requireErrorCode(e, ErrorCode.NOT_FOUND);
-            cause = RequestFailedException.fromCause(e).getMessage();
+            return skipComparison(RequestFailedException.fromCause(e).getMessage());
         }
+    }
+
+    private List<String> compareViews(ViewComparison comparison) {
+        boolean hasOtherMarks =
+                !request.marksVersion().isEmpty() && !request.marksVersion().equals(existing.getMarksVersion());
+        return Stream.of(
+                        comparison.describeRows(),
+                        comparison.describeDefinitions(),
+                        hasOtherMarks ? Stream.<String>empty() : comparison.describeMarks())
+                .flatMap(differences -> differences)
+                .limit(MAX_LISTED_COUNT + 1)
+                .toList();
+    }
+
+    private List<String> skipComparison(@Nullable String cause) {
         context.onWarning().accept("cannot compare the positions with those of the other cluster's extract: " + cause);
         return List.of();
     }

@@ -7,6 +7,7 @@ import io.ruthven.protocol.command.IdBlock;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutFile;
+import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.risk.scenario.RetiredInstruments;
 import java.io.IOException;
@@ -104,7 +105,7 @@ public final class RetiredInstrumentFinder implements RetiredInstruments {
                 throw new EndOfDayException("cannot tell which symbols have been reused, because the end-of-day cut of "
                         + date + " was released; pass --extracts with a directory that holds its extract");
             }
-            try (Cut cut = CutFile.readCut(file)) {
+            try (Cut cut = CutFile.openCut(file)) {
                 addRetiredInstruments(cut);
             }
         }
@@ -152,7 +153,8 @@ public final class RetiredInstrumentFinder implements RetiredInstruments {
         if (searchedPositions.contains(position)) {
             return;
         }
-        try (Cut cut = client.getCutClient().getCut(position).join()) {
+        try (Cut cut =
+                client.getCutClient().getCut(position, new SliceRange(0, 0)).join()) {
             addRetiredInstruments(cut);
         } catch (CompletionException e) {
             JobContext.requireErrorCode(e, ErrorCode.CUT_EXPIRED);

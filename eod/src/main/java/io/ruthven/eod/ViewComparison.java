@@ -2,16 +2,21 @@ package io.ruthven.eod;
 
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.cut.AccountEntry;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.risk.compare.CutDiff;
 import java.math.BigDecimal;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Describes how two clusters' positions of one trade date differ. */
 record ViewComparison(Cut earlier, Cut later) {
@@ -48,12 +53,26 @@ record ViewComparison(Cut earlier, Cut later) {
 
     /** Covers the accounts and instruments that both views define. */
     Stream<String> describeDefinitions() {
-        return Stream.concat(
-                describeValues("instrument", ViewComparison::mapInstruments),
-                describeValues(
-                        "account",
-                        cut -> cut.decodeAccounts().stream()
-                                .collect(Collectors.toMap(Account::id, Function.identity()))));
+        return Stream.concat(describeValues("instrument", ViewComparison::mapInstruments), describeAccounts());
+    }
+
+    /** Joins the two ascending lists, neither of which need fit in memory. */
+    private Stream<String> describeAccounts() {
+        Iterator<AccountEntry> laterEntries = later.streamAccountEntries().iterator();
+        Deque<Account> lookahead = new ArrayDeque<>();
+        return earlier.streamAccountEntries().map(AccountEntry::account).flatMap(account -> {
+            while ((lookahead.isEmpty() || lookahead.element().id() < account.id()) && laterEntries.hasNext()) {
+                lookahead.clear();
+                lookahead.add(laterEntries.next().account());
+            }
+            return lookahead.stream()
+                    .filter(other -> other.id() == account.id() && !other.equals(account))
+                    .map(other -> describeChange("account", account.id(), account, other));
+        });
+    }
+
+    private static String describeChange(String subject, Object key, Object oldValue, @Nullable Object newValue) {
+        return subject + " " + key + " changed from " + oldValue + " to " + newValue;
     }
 
     Stream<String> describeMarks() {
@@ -66,8 +85,8 @@ record ViewComparison(Cut earlier, Cut later) {
         Map<K, V> laterValues = decoder.apply(later);
         return decoder.apply(earlier).entrySet().stream()
                 .filter(entry -> !entry.getValue().equals(laterValues.getOrDefault(entry.getKey(), entry.getValue())))
-                .map(entry -> subject + " " + entry.getKey() + " changed from " + entry.getValue() + " to "
-                        + laterValues.get(entry.getKey()));
+                .map(entry ->
+                        describeChange(subject, entry.getKey(), entry.getValue(), laterValues.get(entry.getKey())));
     }
 
     private static Map<Integer, Instrument> mapInstruments(Cut cut) {

@@ -9,11 +9,12 @@ import io.ruthven.export.ExportColumn.RowDecimal;
 import io.ruthven.export.ExportColumn.Text;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.cut.Cut;
-import io.ruthven.protocol.cut.RowSelection;
+import io.ruthven.protocol.cut.RowCodec;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -49,17 +50,18 @@ public final class CsvExporter {
 
     /** Writes a header, {@link ExportColumn#EXPORTED} and the attributes, with text that a spreadsheet does not evaluate. */
     public static void exportCut(Cut cut, OutputStream output) throws IOException {
-        exportRows(cut, cut, RowSelection.ALL, output);
+        createExporter(new Valuation(cut)).writeFile(RowSource.of(cut), output);
     }
 
-    /** Does the same for the rows of {@code selection}, with the attributes of {@code source}, which has the same accounts and instruments. */
-    public static void exportRows(Cut cut, Cut source, RowSelection selection, OutputStream output) throws IOException {
-        Valuation valuation = new Valuation(cut, source, selection);
-        List<ExportColumn> columns = ExportColumn.appendAttributes(ExportColumn.EXPORTED, source);
+    static Exporter createExporter(Valuation valuation) {
+        List<ExportColumn> columns =
+                ExportColumn.appendAttributes(ExportColumn.EXPORTED, valuation.getAttributeNames());
         String header = columns.stream().map(ExportColumn::name).collect(Collectors.joining(",", "", "\n"));
-        output.write(header.getBytes(StandardCharsets.UTF_8));
-        new CsvExporter(columns, valuation, CsvExporter::formatSpreadsheetText)
-                .writeRows(cut, valuation, OrderedPipeline.getDefaultEncoderCount(), output);
+        CsvExporter exporter = new CsvExporter(columns, valuation, CsvExporter::formatSpreadsheetText);
+        return (rows, encoderCount, output) -> {
+            output.write(header.getBytes(StandardCharsets.UTF_8));
+            exporter.writeRows(rows, encoderCount, output);
+        };
     }
 
     /**
@@ -75,15 +77,11 @@ public final class CsvExporter {
 
     /** Writes the rows of {@code slice}, without a header. */
     public void writeSlice(Cut slice, int encoderCount, OutputStream output) throws IOException {
-        writeRows(slice, instruments.withAccountsOf(slice), encoderCount, output);
+        writeRows(RowSource.of(slice), encoderCount, output);
     }
 
-    private void writeRows(Cut cut, Valuation valuation, int encoderCount, OutputStream output) throws IOException {
-        ColumnRun[] formattedRuns = runs.stream()
-                .map(run -> run.hasAccountFields ? run.formatFields(valuation) : run)
-                .toArray(ColumnRun[]::new);
-        OrderedPipeline.processBlocks(
-                cut.getChunkCount(), encoderCount, () -> new ChunkEncoder(cut, valuation, formattedRuns, output));
+    private void writeRows(RowSource rows, int encoderCount, OutputStream output) throws IOException {
+        rows.processBlocks(RowCodec.CHUNK_ROW_COUNT, true, encoderCount, () -> new ChunkEncoder(output));
     }
 
     private static String formatSpreadsheetText(String text) {
@@ -152,24 +150,26 @@ public final class CsvExporter {
         }
     }
 
-    private static final class ChunkEncoder implements OrderedPipeline.BlockEncoder {
-        private final Cut cut;
-        private final ValuedRow valued;
-        private final ColumnRun[] runs;
+    private final class ChunkEncoder implements RowSource.Encoder {
+        private final ValuedRow valued = new ValuedRow(instruments);
+        private final ColumnRun[] formattedRuns = new ColumnRun[runs.size()];
         private final OutputStream output;
         private final ByteWriter text = new ByteWriter();
 
-        ChunkEncoder(Cut cut, Valuation valuation, ColumnRun[] runs, OutputStream output) {
-            this.cut = cut;
-            this.runs = runs;
+        ChunkEncoder(OutputStream output) {
             this.output = output;
-            valued = new ValuedRow(valuation);
         }
 
         @Override
-        public void encodeBlock(int chunkIndex) {
+        public void encodeBlock(RowBlock block) {
+            Valuation valuation = instruments.withAccountsOf(block);
+            Arrays.setAll(
+                    formattedRuns,
+                    index -> runs.get(index).hasAccountFields
+                            ? runs.get(index).formatFields(valuation)
+                            : runs.get(index));
             text.clear();
-            valued.forEachRow(cut, chunkIndex, this::encodeRow);
+            valued.forEachRow(block, 0, this::encodeRow);
         }
 
         @Override
@@ -178,7 +178,7 @@ public final class CsvExporter {
         }
 
         private void encodeRow() {
-            for (ColumnRun run : runs) {
+            for (ColumnRun run : formattedRuns) {
                 run.writeFields(valued, text);
             }
             text.getArray()[text.getLength() - 1] = '\n';

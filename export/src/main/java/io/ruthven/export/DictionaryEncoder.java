@@ -37,14 +37,14 @@ final class DictionaryEncoder extends ColumnEncoder {
         }
     }
 
-    private final Values values;
+    private Values values;
     private final ByteWriter entries = new ByteWriter();
     private final int[] pageEntries = new int[RowCodec.CHUNK_ROW_COUNT];
     private int pageEntryCount;
 
     // A sparse set: a code has an entry only if the two arrays agree, so neither needs clearing.
-    private final int[] entriesByCode;
-    private final int[] codesByEntry;
+    private int[] entriesByCode;
+    private int[] codesByEntry;
     private int entryCount;
 
     DictionaryEncoder(Values values, @Nullable PageCodec codec) {
@@ -52,6 +52,15 @@ final class DictionaryEncoder extends ColumnEncoder {
         this.values = values;
         entriesByCode = new int[values.encodedValues().length];
         codesByEntry = new int[entriesByCode.length];
+    }
+
+    /** Replaces the values between two row groups. */
+    void setValues(Values next) {
+        values = next;
+        if (next.encodedValues().length > entriesByCode.length) {
+            entriesByCode = new int[next.encodedValues().length];
+            codesByEntry = new int[entriesByCode.length];
+        }
     }
 
     void addValueOf(int owner) {

@@ -32,8 +32,11 @@ public sealed interface ExportColumn {
 
     /** Returns {@code columns}, followed by one for each attribute of {@code cut}. */
     static List<ExportColumn> appendAttributes(List<ExportColumn> columns, Cut cut) {
-        return Stream.concat(
-                        columns.stream(), cut.decodeAttributeNames().stream().map(Text::ofAttribute))
+        return appendAttributes(columns, cut.decodeAttributeNames());
+    }
+
+    static List<ExportColumn> appendAttributes(List<ExportColumn> columns, List<AttributeName> names) {
+        return Stream.concat(columns.stream(), names.stream().map(Text::ofAttribute))
                 .toList();
     }
 
@@ -70,10 +73,7 @@ public sealed interface ExportColumn {
 
     record Text(String name, Owner owner, TextReader reader) implements Owned {
         static Text ofAccount(String name, Function<Account, String> field) {
-            return new Text(
-                    name,
-                    Owner.ACCOUNT,
-                    (valuation, index) -> field.apply(valuation.getAccounts().get(index)));
+            return new Text(name, Owner.ACCOUNT, (valuation, index) -> field.apply(valuation.getAccount(index)));
         }
 
         static Text ofAttribute(AttributeName attribute) {

@@ -29,7 +29,7 @@ public final class OrderedPipeline {
         processBlocks(blockCount, getDefaultEncoderCount(), encoderFactory);
     }
 
-    static void processBlocks(int blockCount, int encoderCount, Supplier<BlockEncoder> encoderFactory)
+    public static void processBlocks(int blockCount, int encoderCount, Supplier<BlockEncoder> encoderFactory)
             throws IOException {
         Queue<ForkJoinTask<BlockEncoder>> tasks = new ArrayDeque<>();
         int nextBlockIndex = 0;

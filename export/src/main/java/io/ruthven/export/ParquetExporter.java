@@ -8,7 +8,7 @@ import io.ruthven.export.ExportColumn.Owner;
 import io.ruthven.export.ExportColumn.RowDecimal;
 import io.ruthven.export.ExportColumn.Text;
 import io.ruthven.protocol.cut.Cut;
-import io.ruthven.protocol.cut.RowSelection;
+import io.ruthven.protocol.cut.RowCodec;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the rows of a cut, or of its slices, as Parquet. An instance encodes the instruments once, and is thread-safe. */
@@ -46,16 +47,19 @@ public final class ParquetExporter {
 
     /** Writes {@link ExportColumn#EXPORTED} and the attributes uncompressed, with types that hold every value. */
     public static void exportCut(Cut cut, OutputStream output) throws IOException {
-        exportRows(cut, cut, RowSelection.ALL, output);
+        createExporter(new Valuation(cut), false).writeFile(RowSource.of(cut), output);
     }
 
-    /** Does the same for the rows of {@code selection}, with the attributes of {@code source}, which has the same accounts and instruments. */
-    public static void exportRows(Cut cut, Cut source, RowSelection selection, OutputStream output) throws IOException {
-        Valuation valuation = new Valuation(cut, source, selection);
-        List<ExportColumn> columns = ExportColumn.appendAttributes(ExportColumn.EXPORTED, source);
-        ParquetTypes types = ParquetTypes.scanRows(cut, valuation, columns);
-        new ParquetExporter(columns, valuation, types, null)
-                .writeFile(cut, valuation, Map.of(), OrderedPipeline.getDefaultEncoderCount(), output);
+    /** Shared types differ between files only for an amount with more integer digits than they hold. */
+    static Exporter createExporter(Valuation valuation, boolean sharesTypes) {
+        List<ExportColumn> columns =
+                ExportColumn.appendAttributes(ExportColumn.EXPORTED, valuation.getAttributeNames());
+        ParquetTypes types = sharesTypes
+                ? ParquetTypes.deriveFromInstruments(valuation, false)
+                : ParquetTypes.createStandardTypes(valuation);
+        ParquetExporter exporter = new ParquetExporter(columns, valuation, types, null);
+        return (rows, encoderCount, output) -> exporter.writeFile(
+                rows, types.widenForRows(rows, columns, encoderCount), Map.of(), encoderCount, output);
     }
 
     /**
@@ -78,28 +82,28 @@ public final class ParquetExporter {
      */
     public void writeSlice(Cut slice, Map<String, String> metadata, int encoderCount, OutputStream output)
             throws IOException {
-        writeFile(slice, instruments.withAccountsOf(slice), metadata, encoderCount, output);
+        writeFile(RowSource.of(slice), types, metadata, encoderCount, output);
     }
 
     private void writeFile(
-            Cut cut, Valuation valuation, Map<String, String> metadata, int encoderCount, OutputStream output)
+            RowSource rows,
+            ParquetTypes amountTypes,
+            Map<String, String> metadata,
+            int encoderCount,
+            OutputStream output)
             throws IOException {
-        OutputTable table =
-                new OutputTable(cut, valuation, encodeValues(valuation, Owner.ACCOUNT), new ParquetWriter(output));
+        ParquetWriter writer = new ParquetWriter(output);
         Queue<RowGroupEncoder> usedEncoders = new ConcurrentLinkedQueue<>();
-        int groupCount = (cut.getChunkCount() + CHUNKS_PER_ROW_GROUP - 1) / CHUNKS_PER_ROW_GROUP;
-        OrderedPipeline.processBlocks(groupCount, encoderCount, () -> acquireEncoder(table, usedEncoders));
-        RowGroupEncoder encoder =
-                Objects.requireNonNullElseGet(usedEncoders.peek(), () -> acquireEncoder(table, usedEncoders));
-        table.writer.writeFooter(
+        Supplier<RowGroupEncoder> encoderFactory = () -> {
+            RowGroupEncoder encoder = new RowGroupEncoder(writer, amountTypes, idleEncoders.poll());
+            usedEncoders.add(encoder);
+            return encoder;
+        };
+        rows.processBlocks(CHUNKS_PER_ROW_GROUP * RowCodec.CHUNK_ROW_COUNT, true, encoderCount, encoderFactory);
+        RowGroupEncoder encoder = Objects.requireNonNullElseGet(usedEncoders.peek(), encoderFactory);
+        writer.writeFooter(
                 encoder.encoders.stream().map(column -> column.column).toList(), metadata, codec != null);
         idleEncoders.addAll(usedEncoders);
-    }
-
-    private RowGroupEncoder acquireEncoder(OutputTable table, Queue<RowGroupEncoder> usedEncoders) {
-        RowGroupEncoder encoder = new RowGroupEncoder(table, idleEncoders.poll());
-        usedEncoders.add(encoder);
-        return encoder;
     }
 
     private Map<String, Values> encodeValues(Valuation valuation, Owner owner) {
@@ -137,39 +141,42 @@ public final class ParquetExporter {
         });
     }
 
-    /** The input and output of one file. */
-    private record OutputTable(Cut cut, Valuation valuation, Map<String, Values> accountValues, ParquetWriter writer) {}
-
-    private final class RowGroupEncoder implements OrderedPipeline.BlockEncoder {
-        private final OutputTable table;
-        private final ValuedRow valued;
+    private final class RowGroupEncoder implements RowSource.Encoder {
+        private final ParquetWriter writer;
+        private final ValuedRow valued = new ValuedRow(instruments);
         private final List<ColumnEncoder> encoders = new ArrayList<>();
         private final DictionaryEncoder[] accountEncoders;
         private final DictionaryEncoder[] instrumentEncoders;
         private final DecimalEncoder[] amountEncoders;
         private final Amount[] amounts;
+
+        /** Has the accounts of the current row group. */
+        private Valuation valuation = instruments;
+
         private int rowCount;
 
-        /** Takes over the column encoders of {@code idle} that do not depend on the accounts. */
-        RowGroupEncoder(OutputTable table, @Nullable RowGroupEncoder idle) {
-            this.table = table;
-            valued = new ValuedRow(table.valuation);
+        /** Takes over the dictionary encoders of {@code idle}. */
+        RowGroupEncoder(ParquetWriter writer, ParquetTypes amountTypes, @Nullable RowGroupEncoder idle) {
+            this.writer = writer;
             List<DictionaryEncoder> ofAccounts = new ArrayList<>();
             List<DictionaryEncoder> ofInstruments = new ArrayList<>();
             List<DecimalEncoder> ofAmounts = new ArrayList<>();
             List<Amount> amountList = new ArrayList<>();
             for (ExportColumn column : columns) {
-                Values accountValues = table.accountValues.get(column.name());
-                ColumnEncoder encoder = accountValues != null
-                        ? new DictionaryEncoder(accountValues, codec)
-                        : idle != null ? idle.encoders.get(encoders.size()) : createEncoder(column);
-                encoders.add(encoder);
                 if (column instanceof RowDecimal decimal) {
-                    ofAmounts.add((DecimalEncoder) encoder);
+                    DecimalEncoder encoder = new DecimalEncoder(amountTypes.selectType(decimal), codec);
+                    encoders.add(encoder);
+                    ofAmounts.add(encoder);
                     amountList.add(decimal.amount());
-                } else {
-                    (accountValues != null ? ofAccounts : ofInstruments).add((DictionaryEncoder) encoder);
+                    continue;
                 }
+                Values values = instrumentValues.get(column.name());
+                DictionaryEncoder encoder = idle != null
+                        ? (DictionaryEncoder) idle.encoders.get(encoders.size())
+                        : new DictionaryEncoder(
+                                values != null ? values : encodeValues(instruments, (Owned) column), codec);
+                encoders.add(encoder);
+                (values != null ? ofInstruments : ofAccounts).add(encoder);
             }
             accountEncoders = ofAccounts.toArray(DictionaryEncoder[]::new);
             instrumentEncoders = ofInstruments.toArray(DictionaryEncoder[]::new);
@@ -178,15 +185,17 @@ public final class ParquetExporter {
         }
 
         @Override
-        public void encodeBlock(int groupIndex) {
+        public void encodeBlock(RowBlock block) {
+            valuation = instruments.withAccountsOf(block);
+            Map<String, Values> accountValues = encodeValues(valuation, Owner.ACCOUNT);
+            for (DictionaryEncoder encoder : accountEncoders) {
+                encoder.setValues(Objects.requireNonNull(accountValues.get(encoder.column.name())));
+            }
             encoders.forEach(ColumnEncoder::startRowGroup);
             rowCount = 0;
-            int endIndex = Math.min(table.cut.getChunkCount(), (groupIndex + 1) * CHUNKS_PER_ROW_GROUP);
-            for (int chunkIndex = groupIndex * CHUNKS_PER_ROW_GROUP; chunkIndex < endIndex; chunkIndex++) {
-                int chunkRowCount = valued.forEachRow(table.cut, chunkIndex, this::encodeRow);
-                if (chunkRowCount > 0) {
-                    encoders.forEach(encoder -> encoder.finishDataPage(chunkRowCount));
-                }
+            for (int chunkIndex = 0; rowCount < block.rows().getRowCount(); chunkIndex++) {
+                int chunkRowCount = valued.forEachRow(block, chunkIndex, this::encodeRow);
+                encoders.forEach(encoder -> encoder.finishDataPage(chunkRowCount));
                 rowCount += chunkRowCount;
             }
             if (rowCount > 0) {
@@ -197,14 +206,8 @@ public final class ParquetExporter {
         @Override
         public void writeBlock() throws IOException {
             if (rowCount > 0) {
-                table.writer.writeRowGroup(rowCount, encoders);
+                writer.writeRowGroup(rowCount, encoders);
             }
-        }
-
-        private ColumnEncoder createEncoder(ExportColumn column) {
-            return column instanceof RowDecimal decimal
-                    ? new DecimalEncoder(types.selectType(decimal), codec)
-                    : new DictionaryEncoder(Objects.requireNonNull(instrumentValues.get(column.name())), codec);
         }
 
         private void encodeRow() {
@@ -229,8 +232,8 @@ public final class ParquetExporter {
         private ArithmeticException describeOverflow(ParquetColumn column, MutableDecimal value) {
             return new ArithmeticException(
                     column.name() + " " + value.toBigDecimal().toPlainString() + " of account "
-                            + table.valuation.getOwnerId(Owner.ACCOUNT, valued.getAccountIndex()) + " in instrument "
-                            + table.valuation.getOwnerId(Owner.INSTRUMENT, valued.getInstrumentIndex())
+                            + valuation.getOwnerId(Owner.ACCOUNT, valued.getAccountIndex()) + " in instrument "
+                            + valuation.getOwnerId(Owner.INSTRUMENT, valued.getInstrumentIndex())
                             + " does not fit DECIMAL(" + column.precision() + ", " + column.scale() + ")");
         }
     }

@@ -5,7 +5,7 @@ import io.ruthven.export.ExportColumn.InstrumentDecimal;
 import io.ruthven.export.ExportColumn.RowDecimal;
 import io.ruthven.export.ExportColumn.Term;
 import io.ruthven.protocol.command.Instrument;
-import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.RowCodec;
 import io.ruthven.protocol.number.Decimals;
 import java.io.IOException;
 import java.util.EnumMap;
@@ -38,14 +38,27 @@ final class ParquetTypes {
         }
     }
 
-    /** Returns types that hold every value of {@code cut}, after one pass over its rows. */
-    static ParquetTypes scanRows(Cut cut, Valuation valuation, List<ExportColumn> columns) throws IOException {
-        ParquetTypes types = new ParquetTypes(valuation, false);
+    private ParquetTypes(ParquetTypes original) {
+        valuation = original.valuation;
+        usesText = original.usesText;
+        original.widthsByAmount.forEach((amount, width) -> widthsByAmount
+                .computeIfAbsent(amount, absent -> new Width())
+                .includeDigits(width.integerDigitCount, width.scale));
+    }
+
+    /** Returns the standard types, which {@link #widenForRows} completes. */
+    static ParquetTypes createStandardTypes(Valuation valuation) {
+        return new ParquetTypes(valuation, false);
+    }
+
+    /** Returns types that also hold every value of {@code rows}, after one pass over them. */
+    ParquetTypes widenForRows(RowSource rows, List<ExportColumn> columns, int encoderCount) throws IOException {
+        ParquetTypes types = new ParquetTypes(this);
         Amount[] amounts = columns.stream()
                 .filter(RowDecimal.class::isInstance)
                 .map(column -> ((RowDecimal) column).amount())
                 .toArray(Amount[]::new);
-        OrderedPipeline.processBlocks(cut.getChunkCount(), () -> types.new WidthScanner(cut, amounts));
+        rows.processBlocks(RowCodec.CHUNK_ROW_COUNT, false, encoderCount, () -> types.new WidthScanner(amounts));
         return types;
     }
 
@@ -113,21 +126,19 @@ final class ParquetTypes {
         }
     }
 
-    private final class WidthScanner implements OrderedPipeline.BlockEncoder {
-        private final Cut cut;
+    private final class WidthScanner implements RowSource.Encoder {
         private final Amount[] amounts;
         private final ValuedRow valued = new ValuedRow(valuation);
         private final Width[] widths;
 
-        WidthScanner(Cut cut, Amount[] amounts) {
-            this.cut = cut;
+        WidthScanner(Amount[] amounts) {
             this.amounts = amounts;
             widths = Stream.generate(Width::new).limit(amounts.length).toArray(Width[]::new);
         }
 
         @Override
-        public void encodeBlock(int chunkIndex) {
-            valued.forEachRow(cut, chunkIndex, this::scanRow);
+        public void encodeBlock(RowBlock block) {
+            valued.forEachRow(block, 0, this::scanRow);
         }
 
         @Override

@@ -7,21 +7,21 @@ import io.ruthven.protocol.command.Attributes;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.cut.AccountEntry;
+import io.ruthven.protocol.cut.AttributeName;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.IdIndex;
 import io.ruthven.protocol.cut.InstrumentEntry;
-import io.ruthven.protocol.cut.RowSelection;
-import io.ruthven.protocol.slice.SliceRange;
 import java.util.List;
 import java.util.concurrent.ForkJoinTask;
 
-/** The accounts, instruments and marks of one cut, numbered densely. Any number of {@link ValuedRow}s may share it. */
+/**
+ * The instruments and marks of one cut, and the accounts of one {@link RowBlock}, numbered densely. Any number of {@link
+ * ValuedRow}s may share it.
+ */
 public final class Valuation {
-    private final SliceRange slices;
-    private final List<Account> accounts;
     private final List<AccountEntry> accountEntries;
+    private final List<AttributeName> attributeNames;
     private final List<InstrumentEntry> instrumentEntries;
-    private final IdIndex accountIndexes;
     private final List<Instrument> instruments;
     private final IdIndex instrumentIndexes;
 
@@ -32,20 +32,12 @@ public final class Valuation {
     final DecimalArray marks;
     final DecimalArray unitValues;
 
-    final RowSelection selection;
-
+    /** Reads no account and no row, so {@code cut} may hold any slices. */
     public Valuation(Cut cut) {
-        this(cut, cut, RowSelection.ALL);
-    }
-
-    /** Takes the accounts and instruments from {@code source}. Its {@link ValuedRow}s skip the rows that {@code selection} excludes. */
-    Valuation(Cut cut, Cut source, RowSelection selection) {
-        this.selection = selection;
         ForkJoinTask<List<Mark>> decodedMarks =
                 ForkJoinTask.adapt(cut::decodeMarks).fork();
-        ForkJoinTask<List<AccountEntry>> decodedAccounts =
-                ForkJoinTask.adapt(source::decodeAccountEntries).fork();
-        instrumentEntries = source.decodeInstrumentEntries();
+        attributeNames = cut.decodeAttributeNames();
+        instrumentEntries = cut.decodeInstrumentEntries();
         instruments =
                 instrumentEntries.stream().map(InstrumentEntry::instrument).toList();
         int[] ids = new int[instruments.size()];
@@ -63,19 +55,13 @@ public final class Valuation {
         marks = new DecimalArray(ids.length);
         unitValues = new DecimalArray(ids.length);
         decodedMarks.join().forEach(this::addMark);
-        accountEntries = decodedAccounts.join();
-        accounts = accountEntries.stream().map(AccountEntry::account).toList();
-        accountIndexes = indexAccounts(accounts);
-        slices = cut.getSlices();
+        accountEntries = List.of();
     }
 
-    private Valuation(Valuation shared, Cut part) {
-        selection = RowSelection.ALL;
-        accountEntries = part.decodeAccountEntries();
-        accounts = accountEntries.stream().map(AccountEntry::account).toList();
+    private Valuation(Valuation shared, List<AccountEntry> accountEntries) {
+        this.accountEntries = accountEntries;
+        attributeNames = shared.attributeNames;
         instrumentEntries = shared.instrumentEntries;
-        accountIndexes = indexAccounts(accounts);
-        slices = part.getSlices();
         instruments = shared.instruments;
         instrumentIndexes = shared.instrumentIndexes;
         quantityScales = shared.quantityScales;
@@ -85,18 +71,22 @@ public final class Valuation {
         unitValues = shared.unitValues;
     }
 
-    /** Returns the valuation of other slices of the same cut, which shares the instruments of this one. */
-    Valuation withAccountsOf(Cut part) {
-        return part.getSlices().equals(slices) ? this : new Valuation(this, part);
+    /** Returns a valuation that shares the instruments of this one. */
+    Valuation withAccountsOf(RowBlock block) {
+        return new Valuation(this, block.accounts());
+    }
+
+    List<AttributeName> getAttributeNames() {
+        return attributeNames;
     }
 
     int countOwners(Owner owner) {
-        return owner == Owner.ACCOUNT ? accounts.size() : instruments.size();
+        return owner == Owner.ACCOUNT ? accountEntries.size() : instruments.size();
     }
 
     int getOwnerId(Owner owner, int index) {
         return owner == Owner.ACCOUNT
-                ? accounts.get(index).id()
+                ? accountEntries.get(index).getId()
                 : instruments.get(index).id();
     }
 
@@ -110,13 +100,8 @@ public final class Valuation {
         return term == Term.MARK ? marks : multipliers;
     }
 
-    /** Returns the accounts in ascending order of ID. An account's index is its position in this list. */
-    public List<Account> getAccounts() {
-        return accounts;
-    }
-
-    int getAccountIndex(int accountId) {
-        return accountIndexes.getIndex(accountId);
+    Account getAccount(int index) {
+        return accountEntries.get(index).account();
     }
 
     /** Returns the instruments in ascending order of ID. An instrument's index is its position in this list. */
@@ -130,10 +115,6 @@ public final class Valuation {
 
     public Instrument getInstrument(int instrumentId) {
         return instruments.get(getInstrumentIndex(instrumentId));
-    }
-
-    private static IdIndex indexAccounts(List<Account> accounts) {
-        return new IdIndex("account", accounts.stream().mapToInt(Account::id).toArray());
     }
 
     private void addMark(Mark mark) {

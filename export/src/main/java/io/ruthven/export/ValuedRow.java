@@ -1,7 +1,6 @@
 package io.ruthven.export;
 
 import io.ruthven.export.ExportColumn.Amount;
-import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.cut.RowCodec;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** A flyweight for one thread: the current row's exact amounts. */
 final class ValuedRow {
     private final Valuation valuation;
-    private final RowBatch rows = new RowBatch();
+    private RowBatch rows = new RowBatch();
     private final MutableDecimal quantity = new MutableDecimal();
     private final MutableDecimal cash = new MutableDecimal();
     private final MutableDecimal unitValue = new MutableDecimal();
@@ -18,32 +17,37 @@ final class ValuedRow {
     private final int[] instrumentIndexes = new int[RowCodec.CHUNK_ROW_COUNT];
     private int row;
     private int accountIndex;
+    private int instrumentIndex;
     private boolean hasMark;
 
     ValuedRow(Valuation valuation) {
         this.valuation = valuation;
     }
 
-    /** Runs {@code action} with each selected row of a chunk as the current row, and returns their count. */
-    int forEachRow(Cut cut, int chunkIndex, Runnable action) {
-        cut.decodeChunk(chunkIndex, rows);
+    /**
+     * Runs {@code action} with each row of one chunk of {@code block} as the current row, and returns their count. The chunks
+     * of a block must be passed in order.
+     */
+    int forEachRow(RowBlock block, int chunkIndex, Runnable action) {
+        rows = block.rows();
+        int firstRow = chunkIndex * RowCodec.CHUNK_ROW_COUNT;
+        int rowCount = Math.min(RowCodec.CHUNK_ROW_COUNT, rows.getRowCount() - firstRow);
         // In a loop of their own, the cache misses of the lookups overlap.
-        for (int index = 0; index < rows.getRowCount(); index++) {
-            instrumentIndexes[index] = valuation.getInstrumentIndex(rows.getInstrumentId(index));
+        for (int index = 0; index < rowCount; index++) {
+            instrumentIndexes[index] = valuation.getInstrumentIndex(rows.getInstrumentId(firstRow + index));
         }
-        int selectedCount = 0;
-        for (row = 0; row < rows.getRowCount(); row++) {
-            if (row == 0 || rows.getAccountId(row) != rows.getAccountId(row - 1)) {
-                accountIndex = valuation.getAccountIndex(rows.getAccountId(row));
+        for (int index = 0; index < rowCount; index++) {
+            row = firstRow + index;
+            if (row == 0) {
+                accountIndex = 0;
+            } else if (rows.getAccountId(row) != rows.getAccountId(row - 1)) {
+                accountIndex++;
             }
-            if (valuation.selection.includesAccount(accountIndex)
-                    && valuation.selection.includesInstrument(instrumentIndexes[row])) {
-                valueRow(instrumentIndexes[row]);
-                action.run();
-                selectedCount++;
-            }
+            instrumentIndex = instrumentIndexes[index];
+            valueRow();
+            action.run();
         }
-        return selectedCount;
+        return rowCount;
     }
 
     int getAccountIndex() {
@@ -51,7 +55,7 @@ final class ValuedRow {
     }
 
     int getInstrumentIndex() {
-        return instrumentIndexes[row];
+        return instrumentIndex;
     }
 
     /** Returns null for the profit and the market value of an open position without a mark. The next call reuses the result. */
@@ -70,7 +74,7 @@ final class ValuedRow {
         return product;
     }
 
-    private void valueRow(int instrumentIndex) {
+    private void valueRow() {
         quantity.setValue(rows.getQuantity(row), valuation.quantityScales[instrumentIndex]);
         cash.setValue(rows.getCashHigh(row), rows.getCashLow(row), valuation.cashScales[instrumentIndex]);
         hasMark = valuation.unitValues.loadValue(instrumentIndex, unitValue);

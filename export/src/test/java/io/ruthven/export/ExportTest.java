@@ -134,7 +134,9 @@ class ExportTest {
         Cut cut = book.renderCut();
 
         try (OutputStream output = Files.newOutputStream(directory.resolve("selected.parquet"))) {
-            ParquetExporter.exportRows(cut, cut, RowSelection.evaluateConditions(cut, List.of("desk=Rare")), output);
+            ExportFormat.PARQUET
+                    .createExporter(new Valuation(cut), false)
+                    .writeFile(RowSource.of(cut, RowSelection.evaluateConditions(cut, List.of("desk=Rare"))), output);
         }
 
         assertThat(queryWithDuckDb("SELECT account_id, desk, quantity FROM read_parquet(?)"))

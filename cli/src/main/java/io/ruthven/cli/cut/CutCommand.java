@@ -52,15 +52,16 @@ public final class CutCommand {
                         .put("slices", slices.toString());
     }
 
-    /** Reads {@code slices} of a cut file, or else requires that it holds a whole cut. */
-    static Cut readCut(Path file, @Nullable SliceRange slices) throws IOException {
+    /** Opens {@code slices} of a cut file, or else requires that it holds a whole cut. */
+    static Cut openCut(Path file, @Nullable SliceRange slices) throws IOException {
         if (slices == null) {
-            return CutFile.readCut(file);
+            return CutFile.openCut(file);
         }
-        Cut cut = CutFile.readSlices(file);
+        Cut cut = CutFile.openSlices(file);
         try {
             return cut.selectSlices(slices);
         } catch (IllegalArgumentException e) {
+            cut.close();
             throw new UsageException(file + ": " + e.getMessage());
         }
     }

@@ -28,8 +28,13 @@ final class DiffCommand extends BaseCommand {
 
     @Override
     protected ExitStatus runCommand() throws IOException {
-        Cut from = CutCommand.readCut(fromFile, slices);
-        Cut to = CutCommand.readCut(toFile, slices);
+        try (Cut from = CutCommand.openCut(fromFile, slices);
+                Cut to = CutCommand.openCut(toFile, slices)) {
+            return printChanges(from, to);
+        }
+    }
+
+    private ExitStatus printChanges(Cut from, Cut to) {
         if (slices != null && from.getSliceCount() != to.getSliceCount()) {
             throw new UsageException("--slices needs equal slice counts, but " + fromFile + " has "
                     + from.getSliceCount() + " and " + toFile + " has " + to.getSliceCount());

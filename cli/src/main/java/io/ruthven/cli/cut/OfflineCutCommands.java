@@ -5,18 +5,30 @@ import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.UsageException;
 import io.ruthven.client.file.OutputFile;
-import io.ruthven.export.CsvExporter;
-import io.ruthven.export.ParquetExporter;
+import io.ruthven.export.ExportFormat;
+import io.ruthven.export.Exporter;
+import io.ruthven.export.ParallelTasks;
+import io.ruthven.export.Parallelism;
+import io.ruthven.export.RowGroups;
+import io.ruthven.export.RowSource;
+import io.ruthven.export.Spool;
+import io.ruthven.export.Valuation;
 import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.command.Attributes;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutFile;
 import io.ruthven.protocol.cut.RowSelection;
 import io.ruthven.protocol.cut.SliceCoverage;
 import io.ruthven.protocol.slice.SliceRange;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -45,25 +57,22 @@ final class OfflineCutCommands {
             if (cutFiles.size() > 1 && slices != null) {
                 throw new UsageException("--slices takes one file, found " + cutFiles.size());
             }
-            printResult(
-                    cutFiles.size() > 1
-                            ? verifyCoverage()
-                            : CutCommand.describeCut(CutCommand.readCut(cutFiles.get(0), slices)));
+            try (Cut cut = cutFiles.size() > 1 ? null : CutCommand.openCut(cutFiles.get(0), slices)) {
+                printResult(cut == null ? verifyCoverage() : CutCommand.describeCut(cut));
+            }
             return ExitStatus.SUCCESS;
         }
 
-        /** Holds one file in memory at a time. */
         private JsonObject verifyCoverage() throws IOException {
             SliceCoverage coverage = new SliceCoverage();
             JsonObject description = new JsonObject();
             for (Path file : cutFiles) {
-                Cut cut = CutFile.readSlices(file);
-                try {
+                try (Cut cut = CutFile.openSlices(file)) {
                     coverage.addCut(cut);
+                    description = CutCommand.describeCut(cut, SliceRange.ofAll(cut.getSliceCount()));
                 } catch (IllegalArgumentException e) {
                     throw new MalformedDataException(file + ": " + e.getMessage());
                 }
-                description = CutCommand.describeCut(cut, SliceRange.ofAll(cut.getSliceCount()));
             }
             try {
                 coverage.requireComplete();
@@ -76,18 +85,19 @@ final class OfflineCutCommands {
 
     @Command(name = "export", description = "Write the rows of a cut file, valued at its marks, as CSV or Parquet.")
     static final class Export extends BaseCommand {
-        enum Format {
-            CSV,
-            PARQUET
-        }
+        private static final Pattern UNSAFE_CHARACTER = Pattern.compile("[\\p{ASCII}&&[^\\w.-]]");
 
         @Parameters(paramLabel = "FILE", description = "The cut file.")
         private Path cutFile;
 
         @Option(names = "--format", required = true, paramLabel = "csv|parquet", description = "The output format.")
-        private Format format;
+        private ExportFormat format;
 
-        @Option(names = "--output", required = true, paramLabel = "FILE", description = "The file to write.")
+        @Option(
+                names = "--output",
+                required = true,
+                paramLabel = "FILE",
+                description = "The file to write or, with --split-by, the directory.")
         private Path outputFile;
 
         @Option(names = "--slices", paramLabel = "A-B", description = "Write only the rows of these slices.")
@@ -100,18 +110,68 @@ final class OfflineCutCommands {
                         "Only the rows with this attribute, desk, currency or symbol. Values of one name are alternatives.")
         private List<String> conditions = new ArrayList<>();
 
+        @Option(
+                names = "--split-by",
+                paramLabel = "NAME",
+                description = "Write one file for each value of this attribute, desk, currency or symbol, in one pass.")
+        private @Nullable String dimensionName;
+
         @Override
         protected ExitStatus runCommand() throws IOException {
-            Cut cut = CutCommand.readCut(cutFile, slices);
-            RowSelection selection = RowSelection.evaluateConditions(cut, conditions);
-            OutputFile.writeFile(outputFile, output -> {
-                switch (format) {
-                    case CSV -> CsvExporter.exportRows(cut, cut, selection, output);
-                    case PARQUET -> ParquetExporter.exportRows(cut, cut, selection, output);
+            try (Cut cut = CutCommand.openCut(cutFile, slices)) {
+                RowSelection selection = RowSelection.evaluateConditions(cut, conditions);
+                Exporter exporter = format.createExporter(new Valuation(cut), dimensionName != null);
+                JsonObject result = CutCommand.describeCut(cut).put("output", outputFile);
+                if (dimensionName == null) {
+                    OutputFile.writeFile(
+                            outputFile, output -> exporter.writeFile(RowSource.of(cut, selection), output));
+                } else {
+                    result.put("files", writeGroups(cut, selection, Attributes.normalizeName(dimensionName), exporter));
                 }
-            });
-            printResult(CutCommand.describeCut(cut).put("output", outputFile));
+                printResult(result);
+            }
             return ExitStatus.SUCCESS;
+        }
+
+        private List<JsonObject> writeGroups(Cut cut, RowSelection selection, String name, Exporter exporter)
+                throws IOException {
+            Path directory = OutputFile.createDirectories(outputFile);
+            try (RowGroups groups = RowGroups.groupRows(cut, selection, name, new Spool(directory))) {
+                Map<Path, RowGroups.Group> groupsByFile = new HashMap<>();
+                List<JsonObject> descriptions = new ArrayList<>();
+                groups.getGroups().forEach((value, group) -> {
+                    Path file = directory.resolve(name + "=" + escapeValue(value) + format.getExtension());
+                    groupsByFile.put(file, group);
+                    descriptions.add(new JsonObject()
+                            .put("value", value)
+                            .put("row_count", group.getRowCount())
+                            .put("file", file));
+                });
+                try (DirectoryStream<Path> files =
+                        Files.newDirectoryStream(directory, name + "=*" + format.getExtension())) {
+                    for (Path file : files) {
+                        if (!groupsByFile.containsKey(file)) {
+                            throw new UsageException(file
+                                    + " has a value without rows in this export; delete it, or use another directory");
+                        }
+                    }
+                }
+                Parallelism parallelism = Parallelism.ofFiles(groupsByFile.size());
+                ParallelTasks.processAll(
+                        groupsByFile.entrySet(),
+                        parallelism.threadCount(),
+                        entry -> OutputFile.writeFile(
+                                entry.getKey(),
+                                output -> exporter.writeFile(entry.getValue(), parallelism.encoderCount(), output)));
+                return descriptions;
+            }
+        }
+
+        /** Percent-encodes the ASCII characters that a path or a shell would interpret. */
+        private static String escapeValue(String value) {
+            return UNSAFE_CHARACTER
+                    .matcher(value)
+                    .replaceAll(match -> "%%%02X".formatted((int) match.group().charAt(0)));
         }
     }
 }

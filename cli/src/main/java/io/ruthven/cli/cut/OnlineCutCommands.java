@@ -5,8 +5,10 @@ import io.ruthven.cli.framework.CommandFailedException;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.UsageException;
+import io.ruthven.client.Awaiter;
 import io.ruthven.client.CutLister;
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.cut.CutBatches;
 import io.ruthven.client.cut.CutClient;
 import io.ruthven.client.file.OutputFile;
 import io.ruthven.eod.SplitSidecar;
@@ -47,20 +49,25 @@ final class OnlineCutCommands {
         @Nullable
         SliceRange slices;
 
-        abstract CompletableFuture<Cut> requestCut(CutClient cuts);
+        /** {@code firstBatch} is null for all slices. The result may have further ones. */
+        abstract CompletableFuture<Cut> requestCut(CutClient cuts, @Nullable SliceRange firstBatch);
 
         /** The file is opened first, so that an unwritable path creates no cut. */
         @Override
         protected final ExitStatus runWithClient(RuthvenClient client) throws IOException {
+            // The whole cut of a sharded cluster need not fit in memory.
+            SliceRange firstBatch =
+                    slices == null && !client.getConfig().getShards().isEmpty() ? new SliceRange(0, 0) : slices;
             try (OutputFile file = new OutputFile(outputFile);
                     CutClient cuts = new CutClient(client);
-                    Cut cut = requestCut(cuts).join()) {
+                    Cut cut = requestCut(cuts, firstBatch).join()) {
+                SliceRange fileSlices = slices == null ? SliceRange.ofAll(cut.getSliceCount()) : cut.getSlices();
                 try (OutputStream output = file.openStream()) {
-                    cut.writeTo(output);
+                    new CutBatches(CutBatches.Downloader.of(cuts), Awaiter.BLOCKING).writeFile(cut, fileSlices, output);
                 }
                 SplitSidecar.saveSplits(client, cut, outputFile);
                 file.commit();
-                printResult(CutCommand.describeCut(cut));
+                printResult(CutCommand.describeCut(cut, fileSlices));
                 return ExitStatus.SUCCESS;
             }
         }
@@ -96,7 +103,7 @@ final class OnlineCutCommands {
         private @Nullable Integer formatVersion;
 
         @Override
-        CompletableFuture<Cut> requestCut(CutClient cuts) {
+        CompletableFuture<Cut> requestCut(CutClient cuts, @Nullable SliceRange firstBatch) {
             if (Collections.frequency(List.of(position != null, time != null, !marksVersion.isEmpty()), true) > 1) {
                 throw new UsageException(
                         "--at-position, --at-time and --marks-version exclude each other; a past cut has the marks of its position");
@@ -110,8 +117,8 @@ final class OnlineCutCommands {
                                 : cuts.createCutAt(id, Objects.requireNonNull(position), prefersFormat2))
                         .thenApply(this::requireStatedFormat);
             }
-            if (slices != null) {
-                return cuts.createCut(id, marksVersion, slices);
+            if (firstBatch != null && (formatVersion == null || formatVersion == CutRoot.FORMAT_VERSION)) {
+                return cuts.createCut(id, marksVersion, firstBatch);
             }
             return formatVersion == null
                     ? cuts.createCut(id, marksVersion)
@@ -150,8 +157,8 @@ final class OnlineCutCommands {
         private long position;
 
         @Override
-        CompletableFuture<Cut> requestCut(CutClient cuts) {
-            return slices == null ? cuts.getCut(position) : cuts.getCut(position, slices);
+        CompletableFuture<Cut> requestCut(CutClient cuts, @Nullable SliceRange firstBatch) {
+            return firstBatch == null ? cuts.getCut(position) : cuts.getCut(position, firstBatch);
         }
     }
 

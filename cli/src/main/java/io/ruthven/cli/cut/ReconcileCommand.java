@@ -46,7 +46,12 @@ public final class ReconcileCommand extends BaseCommand {
 
     @Override
     protected ExitStatus runCommand() throws IOException {
-        Cut cut = readBook();
+        try (Cut cut = openBook()) {
+            return reconcileBook(cut);
+        }
+    }
+
+    private ExitStatus reconcileBook(Cut cut) {
         BrokerStatement statement = BrokerStatement.readStatement(positionsFile, csvFormat.toCsvOptions(), cut);
         Reconciliation reconciliation = Reconciliation.reconcileCut(cut, statement, listedAccountsOnly);
         Iterable<JsonObject> breaks = () -> reconciliation.breaks().stream()
@@ -61,12 +66,12 @@ public final class ReconcileCommand extends BaseCommand {
         return ExitStatus.fromSuccess(reconciliation.breaks().isEmpty());
     }
 
-    private Cut readBook() throws IOException {
+    private Cut openBook() throws IOException {
         if (cutFile != null && endOfDayDirectory == null) {
-            return CutFile.readCut(cutFile);
+            return CutFile.openCut(cutFile);
         }
         if (cutFile == null && endOfDayDirectory != null) {
-            return Extract.readTradeDateView(endOfDayDirectory);
+            return Extract.openTradeDateView(endOfDayDirectory);
         }
         throw new UsageException("pass either --cut or --eod");
     }

@@ -12,8 +12,11 @@ import io.ruthven.eod.EndOfDayJob;
 import io.ruthven.eod.EndOfDayRequest;
 import io.ruthven.eod.JobContext;
 import io.ruthven.eod.Manifest;
+import io.ruthven.export.ExportFormat;
+import io.ruthven.protocol.slice.SliceRange;
 import java.io.IOException;
 import java.time.LocalDate;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +77,24 @@ public final class EndOfDayCommand extends ClientCommand {
             description = "Also retire the flat rows of live instruments, as at a year's end.")
     private boolean retireFlatRows;
 
+    @Option(
+            names = "--slices",
+            arity = "0..1",
+            fallbackValue = "0-255",
+            paramLabel = "A-B",
+            description = {
+                "Write one CSV and Parquet file per slice. With a range, only pin the cut and write those,",
+                "so that several processes can divide the slices; then run eod once without it."
+            })
+    private @Nullable SliceRange slices;
+
+    @Option(
+            names = "--formats",
+            paramLabel = "csv|parquet",
+            split = ",",
+            description = "The formats of the exports (default: both).")
+    private Set<ExportFormat> formats = EnumSet.allOf(ExportFormat.class);
+
     @Mixin
     private S3Options s3Options;
 
@@ -101,7 +122,9 @@ public final class EndOfDayCommand extends ClientCommand {
                 directory.getPath(),
                 marksVersion,
                 flags.keySet().stream().filter(flags::get).collect(Collectors.toSet()),
-                finishedSources);
+                finishedSources,
+                slices,
+                formats);
         JobContext context = JobContext.of(
                 client,
                 unit -> startProgress(unit)::reportCount,

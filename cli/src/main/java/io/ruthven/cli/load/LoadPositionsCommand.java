@@ -86,7 +86,7 @@ final class LoadPositionsCommand extends SortedLoadCommand {
             throw new UsageException(
                     "the cut " + file + " must be the only input, but " + moreFiles.get(0) + " follows it");
         }
-        try (Cut cut = Extract.existsIn(file) ? Extract.readTradeDateView(file) : CutFile.readCut(cutFile);
+        try (Cut cut = Extract.existsIn(file) ? Extract.openTradeDateView(file) : CutFile.openCut(cutFile);
                 SortedInput rows = new SortedInput(records)) {
             requireEarlierDates(cut);
             CutReferenceData.defineMissingEntries(clients.get(0), cut);

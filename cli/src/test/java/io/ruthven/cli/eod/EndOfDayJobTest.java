@@ -515,7 +515,13 @@ class EndOfDayJobTest {
 
     private JobContext createContext(LongFunction<CompletableFuture<Cut>> cutReader) {
         return new JobContext(
-                client, cutReader, Runnable::run, Awaiter.BLOCKING, unit -> count -> {}, warning -> {}, duration -> {});
+                client,
+                (position, slices) -> cutReader.apply(position),
+                Runnable::run,
+                Awaiter.BLOCKING,
+                unit -> count -> {},
+                warning -> {},
+                duration -> {});
     }
 
     private Manifest runJob(JobContext context, int day, String outputName) throws IOException {

@@ -225,6 +225,11 @@ public final class CutClient implements AutoCloseable {
         return downloadAnyFormat(position, slices);
     }
 
+    /** Drops the accounts of {@code slices}, which this client keeps so that the next cut need not download them. */
+    public void forgetSlices(SliceRange slices) {
+        pieces.forgetSlices(slices);
+    }
+
     /** Fails the downloads in progress and closes the connections. Cuts already delivered stay valid. */
     @Override
     public void close() {

@@ -63,6 +63,10 @@ final class PartCache {
         partsByPiece.put(pieceIndex, parts);
     }
 
+    void removePiece(int pieceIndex) {
+        partsByPiece.remove(pieceIndex);
+    }
+
     private static boolean hasRows(byte[] bytes, int offset, int length) {
         return length >= Integer.BYTES && Bytes.getInt(bytes, offset) == PieceSection.ROWS.getCode();
     }

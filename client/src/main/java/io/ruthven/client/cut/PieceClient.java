@@ -95,6 +95,11 @@ public final class PieceClient {
         });
     }
 
+    void forgetSlices(SliceRange slices) {
+        IntStream.rangeClosed(slices.first(), slices.last())
+                .forEach(slice -> cache.removePiece(CutRoot.FIRST_SLICE_PIECE + slice));
+    }
+
     /** Yields the slice map, once {@code slices} are known to exist in it. */
     CompletableFuture<SliceMap> resolveSliceMap(@Nullable SliceRange slices) {
         SliceMap known = client.getConfig().getShards().isEmpty() ? SliceMap.UNSHARDED : sliceMap;

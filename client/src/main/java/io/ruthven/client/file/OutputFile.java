@@ -123,6 +123,18 @@ public final class OutputFile implements Closeable {
         return new BufferedOutputStream(new SyncingStream(Files.newOutputStream(temporaryPath)), BUFFER_BYTES);
     }
 
+    /** Makes the contents a hard link to {@code original}, instead of a stream. Returns false if the file system refuses. */
+    public boolean tryLinkTo(Path original) throws IOException {
+        Files.delete(temporaryPath);
+        try {
+            Files.createLink(temporaryPath, original);
+            return true;
+        } catch (FileSystemException | UnsupportedOperationException e) {
+            Files.createFile(temporaryPath, selectMode(directory, "rw-------", "rw-r-----"));
+            return false;
+        }
+    }
+
     /** Replaces the target atomically. The contents and the name are durable on return. */
     public void commit() throws IOException {
         syncPath(temporaryPath);

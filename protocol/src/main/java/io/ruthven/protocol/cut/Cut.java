@@ -6,13 +6,16 @@ import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.slice.SliceRange;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.ObjIntConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cut of either format in memory. An instance exists only if every part matches the checksum and the row counts add up.
+ * A cut of either format, in memory or {@link CutFile#openCut in its file}. An instance exists only if every part matches the checksum and the row counts add up.
  * Any number of threads may decode it. Decoders throw {@link MalformedDataException}.
  *
  * <p>It holds all slices unless some were requested by name; a cut of format 1 has one. Accounts, chunks and cursors cover
@@ -20,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Cut extends CutContents {
     private final CutBody body;
+
+    /** Returns a part of {@link #body} with all of its bytes. */
+    private final UnaryOperator<CutPart> loader;
+
     private final Runnable recycler;
     private final AtomicBoolean closed;
     private @Nullable MergedChunks mergedChunks;
@@ -35,11 +42,21 @@ public final class Cut extends CutContents {
     }
 
     private Cut(CutBody body, @Nullable PartPool pool) {
-        this(body, pool == null ? () -> {} : () -> body.listParts().forEach(pool::recyclePart), new AtomicBoolean());
+        this(
+                body,
+                UnaryOperator.identity(),
+                pool == null ? () -> {} : () -> body.listParts().forEach(pool::recyclePart),
+                new AtomicBoolean());
     }
 
-    private Cut(CutBody body, Runnable recycler, AtomicBoolean closed) {
+    /** Takes over {@code outline}, whose accounts and rows are in {@code parts}. */
+    Cut(Cut outline, StoredParts parts) {
+        this(outline.body, parts::loadPart, parts::closeFile, new AtomicBoolean());
+    }
+
+    private Cut(CutBody body, UnaryOperator<CutPart> loader, Runnable recycler, AtomicBoolean closed) {
         this.body = body;
+        this.loader = loader;
         this.recycler = recycler;
         this.closed = closed;
     }
@@ -67,7 +84,7 @@ public final class Cut extends CutContents {
 
     /** Returns a copy of one part, by its index in the file, which stays valid after {@link #close}. */
     public CutPart copyPart(int index) {
-        CutPart part = body.listParts().get(index);
+        CutPart part = loader.apply(body.listParts().get(index));
         return new CutPart(
                 Arrays.copyOfRange(part.bytes(), part.offset(), part.offset() + part.length()),
                 0,
@@ -108,7 +125,7 @@ public final class Cut extends CutContents {
     /** Returns a view of some of this instance's slices. Closing either closes both. */
     public Cut selectSlices(SliceRange slices) {
         requireSlices(slices);
-        return slices.equals(getSlices()) ? this : new Cut(body.selectSlices(slices), recycler, closed);
+        return slices.equals(getSlices()) ? this : new Cut(body.selectSlices(slices), loader, recycler, closed);
     }
 
     public List<SourceStatistics> decodeSources() {
@@ -148,27 +165,43 @@ public final class Cut extends CutContents {
 
     /** Returns a cursor before the first row. */
     public RowCursor openCursor() {
+        return new RowCursor(this, getChunkCount(), openChunkDecoder());
+    }
+
+    /** Returns a {@link #decodeChunk} that takes each chunk index in turn, and so needs no index of the slices. */
+    public ObjIntConsumer<RowBatch> openChunkDecoder() {
         if (getSlices().getCount() == 1) {
-            return openSliceCursor(getSlices().first());
+            return (rows, chunkIndex) -> decodeChunk(chunkIndex, rows);
         }
         requireOpen();
-        SliceMerger merger = new SliceMerger(body, getSlices());
+        SliceMerger merger = new SliceMerger(this, getSlices());
         merger.seekAccount(0);
-        return new RowCursor(this, getChunkCount(), (rows, chunkIndex) -> {
+        return (rows, chunkIndex) -> {
             requireOpen();
             merger.readRows(rows, RowCodec.CHUNK_ROW_COUNT, SliceReader.END_ACCOUNT);
-        });
+        };
     }
 
     @Override
     public List<CutPart> listParts(PieceSection section, int slice) {
-        return body.listParts(section, slice);
+        List<CutPart> parts = body.listParts(section, slice);
+        return new AbstractList<>() {
+            @Override
+            public CutPart get(int index) {
+                return loader.apply(parts.get(index));
+            }
+
+            @Override
+            public int size() {
+                return parts.size();
+            }
+        };
     }
 
     /** Writes the canonical cut file. */
     public void writeTo(OutputStream output) throws IOException {
         requireOpen();
-        body.writeTo(output);
+        body.writeTo(output, loader);
     }
 
     /** Writes this cut's portion of the file that holds {@code fileSlices}. The portions of consecutive slices add up to it. */
@@ -177,10 +210,10 @@ public final class Cut extends CutContents {
         if (!(body instanceof PieceBody pieces)) {
             throw new IllegalStateException("a cut of format " + getFormatVersion() + " has no portions");
         }
-        pieces.writePortion(output, fileSlices);
+        pieces.writePortion(output, fileSlices, loader);
     }
 
-    /** Lets the next download reuse this cut's memory. Without this call the memory is garbage-collected. */
+    /** Closes this cut's file, or lets the next download reuse its memory. Without this call the memory is garbage-collected. */
     @Override
     public void close() {
         if (closed.compareAndSet(false, true)) {
@@ -191,14 +224,14 @@ public final class Cut extends CutContents {
     private synchronized MergedChunks getMergedChunks() {
         requireOpen();
         if (mergedChunks == null) {
-            mergedChunks = new MergedChunks(body);
+            mergedChunks = new MergedChunks(this);
         }
         return mergedChunks;
     }
 
     private List<CutPart> listChunks(int slice) {
         requireSlices(new SliceRange(slice, slice));
-        return body.listParts(PieceSection.ROWS, slice);
+        return listParts(PieceSection.ROWS, slice);
     }
 
     @Override

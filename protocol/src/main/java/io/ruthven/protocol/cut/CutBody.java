@@ -4,6 +4,7 @@ import io.ruthven.protocol.slice.SliceRange;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** The verified parts of a cut, in the arrangement of one format. */
 sealed interface CutBody permits ManifestBody, PieceBody {
@@ -30,5 +31,6 @@ sealed interface CutBody permits ManifestBody, PieceBody {
 
     long getFileLength();
 
-    void writeTo(OutputStream output) throws IOException;
+    /** {@code loader} returns a part with all of its bytes. */
+    void writeTo(OutputStream output, UnaryOperator<CutPart> loader) throws IOException;
 }

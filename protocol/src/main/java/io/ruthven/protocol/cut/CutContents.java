@@ -11,9 +11,13 @@ import io.ruthven.protocol.slice.SliceRange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 
 /**
  * The reference data, and the accounts and rows of some slices, at the position of a cut: what a {@link Cut} and a live
@@ -99,6 +103,12 @@ public abstract class CutContents implements AutoCloseable {
         return mergeAccounts(Function.identity(), AccountEntry::getId);
     }
 
+    /** Does the same lazily, without holding the accounts in memory. */
+    public Stream<AccountEntry> streamAccountEntries() {
+        return StreamSupport.stream(
+                Spliterators.spliteratorUnknownSize(new AccountMerger(this), Spliterator.ORDERED), false);
+    }
+
     public List<AccountEntry> decodeSliceAccounts(int slice) {
         requireSlices(new SliceRange(slice, slice));
         return decodeSection(PieceSection.ACCOUNTS, slice, reader -> readAccount(reader, slice));
@@ -146,7 +156,7 @@ public abstract class CutContents implements AutoCloseable {
                 : new InstrumentEntry(Instrument.decode(reader), Attributes.NONE);
     }
 
-    private AccountEntry readAccount(ByteReader reader, int slice) {
+    AccountEntry readAccount(ByteReader reader, int slice) {
         AccountEntry entry = getFormatVersion() == CutRoot.FORMAT_VERSION
                 ? AccountEntry.decode(reader)
                 : new AccountEntry(Account.decode(reader), Attributes.NONE);

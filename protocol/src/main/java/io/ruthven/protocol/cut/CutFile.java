@@ -9,6 +9,8 @@ import io.ruthven.protocol.slice.SliceRange;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,35 +26,60 @@ public final class CutFile {
     /** Allows for a slice of 2^31 rows. */
     private static final int MAX_PIECE_PART_COUNT = 1 << 20;
 
+    @FunctionalInterface
+    private interface PartHasher {
+        CompletableFuture<CutPart> hashPart(byte[] bytes) throws IOException;
+    }
+
     private CutFile() {}
 
     /** Reads a whole cut, and refuses a file that holds only some slices. */
     public static Cut readCut(Path file) throws IOException {
-        return readFile(file, true);
+        return readFile(file, true, false);
+    }
+
+    /**
+     * Does {@link #readCut(Path)}, but leaves the accounts and rows of a regular file in it until the cut is closed. Read them
+     * with cursors and streams, or by slice: {@link Cut#decodeChunk} reads a part of every slice at each call.
+     */
+    public static Cut openCut(Path file) throws IOException {
+        return readFile(file, true, true);
+    }
+
+    /** Does the same for {@link #readSlices(Path)}. */
+    public static Cut openSlices(Path file) throws IOException {
+        return readFile(file, false, true);
     }
 
     /** Reads a file that holds any slices of a cut; see {@link Cut#getSlices}. */
     public static Cut readSlices(Path file) throws IOException {
-        return readFile(file, false);
+        return readFile(file, false, false);
     }
 
     /** Does {@link #readCut(Path)} for all of {@code input}. */
     public static Cut readCut(InputStream input) throws IOException {
-        Cut cut = readSlices(input);
-        if (!cut.hasAllSlices()) {
+        return checkSlices(readSlices(input), true);
+    }
+
+    /** Reads {@code input} to its end. Parts are hashed on the common pool while the next ones are read. */
+    public static Cut readSlices(InputStream input) throws IOException {
+        return readSlices(input, bytes -> CompletableFuture.supplyAsync(() -> CutPart.of(bytes)));
+    }
+
+    private static Cut checkSlices(Cut cut, boolean needsAllSlices) {
+        if (needsAllSlices && !cut.hasAllSlices()) {
             throw new MalformedDataException("expected a whole cut, but " + cut.describeSlices());
         }
         return cut;
     }
 
-    /** Reads {@code input} to its end. Parts are hashed on the common pool while the next ones are read. */
-    public static Cut readSlices(InputStream input) throws IOException {
+    private static Cut readSlices(InputStream input, PartHasher hasher) throws IOException {
         byte[] prefix = input.readNBytes(PIECE_PREFIX_BYTES);
         ByteReader reader = new ByteReader(prefix);
         if (prefix.length < PIECE_PREFIX_BYTES
                 || !Arrays.equals(reader.readRaw(CutManifest.MAGIC.length), CutManifest.MAGIC)
                 || reader.readInt() != CutRoot.FORMAT_VERSION) {
-            return readManifestCut(prefix, input);
+            return readManifestCut(prefix, input, hasher);
         }
         int firstSlice = reader.readUnsignedShort();
         int lastSlice = reader.readUnsignedShort();
@@ -61,28 +88,45 @@ public final class CutFile {
             throw new MalformedDataException("cut file names slices " + firstSlice + "-" + lastSlice
                     + ", but the cut has " + root.slices().size());
         }
-        return readPieces(input, root, new SliceRange(firstSlice, lastSlice));
+        return readPieces(input, root, new SliceRange(firstSlice, lastSlice), hasher);
     }
 
-    private static Cut readFile(Path file, boolean needsAllSlices) throws IOException {
+    private static Cut readFile(Path file, boolean needsAllSlices, boolean keepsFile) throws IOException {
         if (Files.isDirectory(file)) {
             throw new FileNotFoundException(file + " is a directory; expected a cut file");
         }
-        try (InputStream input = Files.newInputStream(file)) {
-            return needsAllSlices ? readCut(input) : readSlices(input);
+        try {
+            if (keepsFile && Files.isRegularFile(file)) {
+                return openFile(file, needsAllSlices);
+            }
+            try (InputStream input = Files.newInputStream(file)) {
+                return checkSlices(readSlices(input), needsAllSlices);
+            }
         } catch (MalformedDataException e) {
             throw new MalformedDataException(file + ": " + e.getMessage());
         }
     }
 
-    private static Cut readManifestCut(byte[] start, InputStream input) throws IOException {
+    private static Cut openFile(Path file, boolean needsAllSlices) throws IOException {
+        FileChannel channel = FileChannel.open(file);
+        try {
+            StoredParts parts = new StoredParts(file, channel);
+            return new Cut(
+                    checkSlices(readSlices(Channels.newInputStream(channel), parts::addPart), needsAllSlices), parts);
+        } catch (IOException | RuntimeException e) {
+            channel.close();
+            throw e;
+        }
+    }
+
+    private static Cut readManifestCut(byte[] start, InputStream input, PartHasher hasher) throws IOException {
         byte[] prefix = extendBytes(start, CutManifest.PREFIX_BYTES, input);
         byte[] bytes = extendBytes(prefix, CutManifest.readLength(new ByteReader(prefix)), input);
         CutManifest manifest = CutManifest.decode(bytes, 0, bytes.length);
         String expectation = "; expected " + manifest.getFileLength() + " bytes";
         List<CompletableFuture<CutPart>> parts = new ArrayList<>();
         for (int index = 0; index < manifest.getPartCount(); index++) {
-            parts.add(readPart(input, manifest.getPartLength(index), "part " + index + expectation));
+            parts.add(hasher.hashPart(readPart(input, manifest.getPartLength(index), "part " + index + expectation)));
         }
         if (input.read() >= 0) {
             throw new MalformedDataException("cut is longer than the expected " + manifest.getFileLength() + " bytes");
@@ -96,14 +140,15 @@ public final class CutFile {
         return CutRoot.fromChecksummedBytes(bytes, 0, bytes.length);
     }
 
-    private static Cut readPieces(InputStream input, CutRoot root, SliceRange slices) throws IOException {
+    private static Cut readPieces(InputStream input, CutRoot root, SliceRange slices, PartHasher hasher)
+            throws IOException {
         List<List<CompletableFuture<CutPart>>> pieces = new ArrayList<>();
         for (int pieceIndex : CutRoot.listPieceIndexes(slices)) {
             String name = CutRoot.describePiece(pieceIndex);
             byte[] manifest = readPieceManifest(input, name, root.getPieceHash(pieceIndex));
             List<CompletableFuture<CutPart>> parts = new ArrayList<>();
             for (int offset = Integer.BYTES; offset < manifest.length; offset += CutPiece.MANIFEST_ENTRY_BYTES) {
-                parts.add(readPart(input, Bytes.getInt(manifest, offset), name));
+                parts.add(hasher.hashPart(readPart(input, Bytes.getInt(manifest, offset), name)));
             }
             pieces.add(parts);
         }
@@ -135,13 +180,11 @@ public final class CutFile {
         return manifest;
     }
 
-    private static CompletableFuture<CutPart> readPart(InputStream input, int length, String location)
-            throws IOException {
+    private static byte[] readPart(InputStream input, int length, String location) throws IOException {
         if (length < 0 || length > CutPart.MAX_BYTES) {
             throw new MalformedDataException("a part of " + location + " exceeds " + CutPart.MAX_BYTES + " bytes");
         }
-        byte[] bytes = readBytes(input, length, location);
-        return CompletableFuture.supplyAsync(() -> CutPart.of(bytes));
+        return readBytes(input, length, location);
     }
 
     private static List<CutPart> joinParts(List<CompletableFuture<CutPart>> parts) {

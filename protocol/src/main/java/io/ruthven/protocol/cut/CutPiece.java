@@ -4,7 +4,10 @@ import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.Sha256;
 import io.ruthven.protocol.slice.PieceHash;
 import io.ruthven.protocol.slice.Slices;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** The header, the reference data or one slice of a cut of format 2. */
 public record CutPiece(List<CutPart> parts) {
@@ -43,6 +46,18 @@ public record CutPiece(List<CutPart> parts) {
                 + parts.stream()
                         .mapToLong(part -> MANIFEST_ENTRY_BYTES + part.length())
                         .sum();
+    }
+
+    /** Writes the manifest and the parts. */
+    public void writeTo(OutputStream output) throws IOException {
+        writeTo(output, UnaryOperator.identity());
+    }
+
+    void writeTo(OutputStream output, UnaryOperator<CutPart> loader) throws IOException {
+        output.write(encodeManifest());
+        for (CutPart part : parts) {
+            loader.apply(part).writeTo(output);
+        }
     }
 
     public PieceHash computeHash() {

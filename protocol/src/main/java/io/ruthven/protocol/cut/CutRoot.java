@@ -88,6 +88,14 @@ public record CutRoot(long position, PieceHash headerHash, PieceHash referenceHa
         return writer.writeRaw(digest, 0, digest.length).toByteArray();
     }
 
+    /** Returns all that precedes the first piece of a file that holds {@code fileSlices}. */
+    public byte[] encodeFilePrefix(SliceRange fileSlices) {
+        ByteWriter writer = new ByteWriter().writeRaw(CutManifest.MAGIC, 0, CutManifest.MAGIC.length);
+        writer.writeInt(FORMAT_VERSION).writeShort(fileSlices.first()).writeShort(fileSlices.last());
+        byte[] rootBytes = toChecksummedBytes();
+        return writer.writeRaw(rootBytes, 0, rootBytes.length).toByteArray();
+    }
+
     /** Verifies and decodes the result of {@link #toChecksummedBytes}. */
     public static CutRoot fromChecksummedBytes(byte[] bytes, int offset, int length) {
         int expectedLength = readLength(new ByteReader(bytes, offset, length));

@@ -24,6 +24,10 @@ public enum CutSection {
         this.entriesPerPart = entriesPerPart;
     }
 
+    int getCode() {
+        return code;
+    }
+
     public int countParts(long entryCount) {
         return Math.toIntExact((entryCount + entriesPerPart - 1) / entriesPerPart);
     }

@@ -2,7 +2,10 @@ package io.ruthven.protocol.cut;
 
 import io.ruthven.protocol.command.AttributeOwner;
 import io.ruthven.protocol.command.Attributes;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -17,10 +20,10 @@ public record Dimension(String name, AttributeOwner owner, List<String> values) 
     public static Dimension decode(CutContents cut, String statedName) {
         String name = Attributes.normalizeName(statedName);
         if (name.equals("desk")) {
-            return new Dimension(
+            return create(
                     name,
                     AttributeOwner.ACCOUNT,
-                    cut.decodeAccounts().stream().map(account -> account.desk()).toList());
+                    cut.streamAccountEntries().map(entry -> entry.account().desk()));
         }
         if (BUILT_IN_NAMES.contains(name)) {
             boolean isSymbol = name.equals("symbol");
@@ -36,12 +39,19 @@ public record Dimension(String name, AttributeOwner owner, List<String> values) 
                 .findFirst()
                 .orElseThrow(() -> describeUnknownName(cut, statedName));
         Stream<Attributes> attributes = attribute.kind() == AttributeOwner.ACCOUNT
-                ? cut.decodeAccountEntries().stream().map(AccountEntry::attributes)
+                ? cut.streamAccountEntries().map(AccountEntry::attributes)
                 : cut.decodeInstrumentEntries().stream().map(InstrumentEntry::attributes);
+        return create(name, attribute.kind(), attributes.map(all -> all.getValue(attribute.index())));
+    }
+
+    /** Equal values share a string, so that an account takes only a reference. */
+    private static Dimension create(String name, AttributeOwner owner, Stream<String> values) {
+        Map<String, String> distinctValues = new HashMap<>();
         return new Dimension(
                 name,
-                attribute.kind(),
-                attributes.map(all -> all.getValue(attribute.index())).toList());
+                owner,
+                values.map(value -> distinctValues.computeIfAbsent(value, Function.identity()))
+                        .toList());
     }
 
     private static InvalidSelectionException describeUnknownName(CutContents cut, String name) {

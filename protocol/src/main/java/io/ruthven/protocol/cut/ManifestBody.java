@@ -6,6 +6,7 @@ import io.ruthven.protocol.slice.SliceRange;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** Format 1: one manifest, and parts whose contents the header determines. It counts as one slice. */
 final class ManifestBody implements CutBody {
@@ -104,10 +105,10 @@ final class ManifestBody implements CutBody {
     }
 
     @Override
-    public void writeTo(OutputStream output) throws IOException {
+    public void writeTo(OutputStream output, UnaryOperator<CutPart> loader) throws IOException {
         output.write(manifest.getBytes());
         for (CutPart part : parts) {
-            output.write(part.bytes(), part.offset(), part.length());
+            loader.apply(part).writeTo(output);
         }
     }
 }

@@ -20,7 +20,7 @@ final class MergedChunks {
 
     private static final int MAX_RANGE_COUNT = 32;
 
-    private final CutBody body;
+    private final CutContents cut;
     private final long[][] states;
 
     /** The first account of each range, and the end of the last. */
@@ -30,13 +30,13 @@ final class MergedChunks {
     private final AtomicInteger nextRangeIndex = new AtomicInteger();
     private volatile boolean isIndexed;
 
-    MergedChunks(CutBody body) {
-        this.body = body;
-        states = new long[body.getHeader().countParts(CutSection.ROWS)][];
+    MergedChunks(CutContents cut) {
+        this.cut = cut;
+        states = new long[cut.getHeader().countParts(CutSection.ROWS)][];
         long[] firstAccounts = IntStream.rangeClosed(
-                        body.getSlices().first(), body.getSlices().last())
+                        cut.getSlices().first(), cut.getSlices().last())
                 .boxed()
-                .flatMap(slice -> body.listParts(PieceSection.ROWS, slice).stream())
+                .flatMap(slice -> cut.listParts(PieceSection.ROWS, slice).stream())
                 .mapToLong(SliceReader::readFirstAccount)
                 .sorted()
                 .toArray();
@@ -44,7 +44,7 @@ final class MergedChunks {
                 1,
                 Math.min(
                         MAX_RANGE_COUNT,
-                        states.length / (MIN_CHUNKS_PER_RANGE * body.getSlices().getCount())));
+                        states.length / (MIN_CHUNKS_PER_RANGE * cut.getSlices().getCount())));
         rangeBounds = new long[rangeCount + 1];
         for (int index = 0; index < rangeCount; index++) {
             rangeBounds[index] = index == 0 ? 0 : firstAccounts[index * firstAccounts.length / rangeCount];
@@ -57,7 +57,7 @@ final class MergedChunks {
         if (!isIndexed) {
             buildIndex(rows);
         }
-        SliceMerger merger = new SliceMerger(body, body.getSlices());
+        SliceMerger merger = new SliceMerger(cut, cut.getSlices());
         merger.seekState(states[chunkIndex]);
         merger.readRows(rows, RowCodec.CHUNK_ROW_COUNT, SliceReader.END_ACCOUNT);
     }
@@ -80,7 +80,7 @@ final class MergedChunks {
         } catch (CompletionException e) {
             throw e.getCause() instanceof MalformedDataException malformed ? malformed : e;
         }
-        if (rowCount != body.getHeader().getEntryCount(CutSection.ROWS)) {
+        if (rowCount != cut.getHeader().getEntryCount(CutSection.ROWS)) {
             throw new MalformedDataException("the chunks of a slice are not in ascending key order");
         }
         isIndexed = true;
@@ -88,7 +88,7 @@ final class MergedChunks {
 
     /** Saves the states of the chunks that start in one range, and returns the range's row count. */
     private long indexRange(int rangeIndex, RowBatch scratchRows) {
-        SliceMerger merger = new SliceMerger(body, body.getSlices());
+        SliceMerger merger = new SliceMerger(cut, cut.getSlices());
         long firstRowIndex = merger.seekAccount(rangeBounds[rangeIndex]);
         long rowIndex = firstRowIndex;
         do {

@@ -1,7 +1,6 @@
 package io.ruthven.protocol.cut;
 
 import io.ruthven.protocol.ByteReader;
-import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.slice.SliceRange;
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /** Format 2: a root, the header and reference pieces, and the pieces of a range of slices. */
 final class PieceBody implements CutBody {
@@ -169,34 +169,23 @@ final class PieceBody implements CutBody {
 
     @Override
     public long getFileLength() {
-        return encodePrefix(slices).length
+        return root.encodeFilePrefix(slices).length
                 + pieces.stream().mapToLong(CutPiece::getLength).sum();
     }
 
     @Override
-    public void writeTo(OutputStream output) throws IOException {
-        writePortion(output, slices);
+    public void writeTo(OutputStream output, UnaryOperator<CutPart> loader) throws IOException {
+        writePortion(output, slices, loader);
     }
 
     /** Omits what precedes the slices, unless they are the first of {@code fileSlices}. */
-    void writePortion(OutputStream output, SliceRange fileSlices) throws IOException {
+    void writePortion(OutputStream output, SliceRange fileSlices, UnaryOperator<CutPart> loader) throws IOException {
         boolean isFirst = slices.first() == fileSlices.first();
         if (isFirst) {
-            output.write(encodePrefix(fileSlices));
+            output.write(root.encodeFilePrefix(fileSlices));
         }
         for (CutPiece piece : pieces.subList(isFirst ? 0 : CutRoot.FIRST_SLICE_PIECE, pieces.size())) {
-            output.write(piece.encodeManifest());
-            for (CutPart part : piece.parts()) {
-                output.write(part.bytes(), part.offset(), part.length());
-            }
+            piece.writeTo(output, loader);
         }
-    }
-
-    /** Returns all that precedes the first piece. */
-    private byte[] encodePrefix(SliceRange fileSlices) {
-        ByteWriter writer = new ByteWriter().writeRaw(CutManifest.MAGIC, 0, CutManifest.MAGIC.length);
-        writer.writeInt(CutRoot.FORMAT_VERSION).writeShort(fileSlices.first()).writeShort(fileSlices.last());
-        byte[] rootBytes = root.toChecksummedBytes();
-        return writer.writeRaw(rootBytes, 0, rootBytes.length).toByteArray();
     }
 }

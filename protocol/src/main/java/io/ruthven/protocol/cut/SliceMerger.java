@@ -18,10 +18,9 @@ final class SliceMerger {
     private final long[] tree;
 
     /** One of the seek methods must be called first. */
-    SliceMerger(CutBody body, SliceRange slices) {
+    SliceMerger(CutContents cut, SliceRange slices) {
         readers = IntStream.rangeClosed(slices.first(), slices.last())
-                .mapToObj(
-                        slice -> new SliceReader(body.listParts(PieceSection.ROWS, slice), slice, body.getSliceCount()))
+                .mapToObj(slice -> new SliceReader(cut.listParts(PieceSection.ROWS, slice), slice, cut.getSliceCount()))
                 .toArray(SliceReader[]::new);
         tree = new long[2 * readers.length];
     }

@@ -1,21 +1,30 @@
 package io.ruthven.risk.compare;
 
 import io.ruthven.csv.CsvColumn;
+import io.ruthven.csv.CsvException;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
 import io.ruthven.csv.CsvOptions;
+import io.ruthven.csv.InputField;
 import io.ruthven.csv.booking.InstrumentUnits;
 import io.ruthven.csv.booking.ReferenceIndex;
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.cut.AccountEntry;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutSection;
 import io.ruthven.protocol.cut.RowKey;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A clearing broker's positions in file order, with IDs resolved through the reference data of a cut. */
@@ -32,6 +41,8 @@ public record BrokerStatement(List<Line> lines) {
     private static final CsvColumn CASH = CsvColumn.ofAmount("cash", "net_cash").asOptional();
     private static final CsvColumn DETAIL =
             CsvColumn.ofText("level_of_detail", "data_discriminator").asOptional();
+    private static final int MAX_UNFILTERED_ACCOUNT_COUNT = 2000;
+    private static final Pattern PADDED_NUMBER = Pattern.compile("0+\\d{1,10}");
     private static final Map<String, Boolean> IS_LOT = Map.of("summary", false, "lot", true);
     private static final Map<String, Integer> SIGNS =
             Map.of("long", 1, "l", 1, "buy", 1, "b", 1, "short", -1, "s", -1, "sell", -1);
@@ -63,10 +74,14 @@ public record BrokerStatement(List<Line> lines) {
     }
 
     public static BrokerStatement readStatement(Path file, CsvOptions options, Cut cut) {
-        ReferenceIndex accounts = ReferenceIndex.ofAccounts(cut::decodeAccounts);
         ReferenceIndex instruments = ReferenceIndex.ofInstruments(cut::decodeInstruments);
         List<CsvColumn> columns =
                 List.of(ReferenceIndex.ACCOUNT_COLUMN, ReferenceIndex.INSTRUMENT_COLUMN, QUANTITY, SIDE, LONG, SHORT);
+        ReferenceIndex accounts = ReferenceIndex.ofAccounts(
+                () -> cut.getHeader().getEntryCount(CutSection.ACCOUNTS) > MAX_UNFILTERED_ACCOUNT_COUNT
+                                && Files.isRegularFile(file)
+                        ? selectNamedAccounts(cut, CsvInput.open(file, options, columns))
+                        : cut.decodeAccounts());
         try (CsvInput input = CsvInput.open(file, options, columns)) {
             CsvField netQuantity = input.getField(QUANTITY);
             CsvField side = input.getField(SIDE);
@@ -108,6 +123,47 @@ public record BrokerStatement(List<Line> lines) {
                     .forEach(lines::add);
             return new BrokerStatement(lines);
         }
+    }
+
+    /** Returns the accounts that a field of {@code input} may mean, so that memory grows with the file and not with the book. */
+    private static List<Account> selectNamedAccounts(Cut cut, CsvInput input) {
+        Set<String> keys = new HashSet<>();
+        try (input) {
+            InputField account = input.getField(ReferenceIndex.ACCOUNT_COLUMN);
+            while (input.nextRow()) {
+                for (InputField field = account; field != null; field = field.getSynonym()) {
+                    if (!field.isEmpty()) {
+                        keys.add(getAccountKey(field.getText()));
+                    }
+                    if (!field.isEmpty() && field.isFormattedNumber()) {
+                        keys.add(formatId(field));
+                    }
+                }
+            }
+        }
+        // One name with leading zeros makes the index refuse an ID that has some.
+        Stream<Account> firstPadded = cut.streamAccountEntries()
+                .map(AccountEntry::account)
+                .filter(account -> account.name().startsWith("0")
+                        && PADDED_NUMBER.matcher(account.name()).matches())
+                .limit(1);
+        Stream<Account> named = cut.streamAccountEntries()
+                .map(AccountEntry::account)
+                .filter(account ->
+                        keys.contains(Integer.toString(account.id())) || keys.contains(getAccountKey(account.name())));
+        return Stream.concat(firstPadded, named).distinct().toList();
+    }
+
+    private static String formatId(InputField field) {
+        try {
+            return Integer.toString(field.getInt(1, Integer.MAX_VALUE));
+        } catch (CsvException e) {
+            return ""; // The field is a name, or the second pass reports it.
+        }
+    }
+
+    private static String getAccountKey(String text) {
+        return (text.startsWith("0") ? text.replaceFirst("^0+", "") : text).toLowerCase(Locale.ROOT);
     }
 
     private static BigDecimal readNetQuantity(CsvField quantity, CsvField side) {

@@ -128,6 +128,26 @@ class ComparisonTest {
                 .hasMessageContaining("cannot be negative");
     }
 
+    @Test
+    void accountsOfALargeBookResolveByIdAndName() throws IOException {
+        Instrument stock = book.addStock("WIDE", "1");
+        int lastId = 0;
+        for (int index = 0; index < 3000; index++) {
+            lastId = book.addAccount("");
+            book.addRow(lastId, stock, "1", "0");
+        }
+
+        Reconciliation byName =
+                reconcileCsv("account,symbol,quantity\nACCOUNT-2500,WIDE,1\n2600,WIDE,1\n9999,WIDE,1\n", true);
+        Reconciliation byBoth =
+                reconcileCsv("account_id,account_name,symbol,quantity\n2500.0,account-2500,WIDE,1\n", false);
+
+        assertThat(byName.matchedCount()).isEqualTo(2);
+        assertThat(byName.breaks()).extracting(Break::kind).containsExactly(Kind.UNKNOWN_ACCOUNT);
+        assertThat(byBoth.matchedCount()).isEqualTo(1);
+        assertThat(byBoth.breaks()).last().extracting(Break::account).isEqualTo("account-" + lastId);
+    }
+
     private Reconciliation reconcileCsv(String csv, boolean listedAccountsOnly) throws IOException {
         Cut cut = book.renderCut();
         Path file = Files.writeString(directory.resolve("broker.csv"), csv);

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ruthven.export.ParallelTasks;
 import io.ruthven.tables.store.ObjectConflictException;
 import io.ruthven.tables.store.ObjectStore;
-import io.ruthven.tables.store.ParallelTasks;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;

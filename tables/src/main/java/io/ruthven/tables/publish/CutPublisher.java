@@ -1,14 +1,16 @@
 package io.ruthven.tables.publish;
 
+import io.ruthven.client.Awaiter;
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.client.cut.CutBatches;
 import io.ruthven.client.cut.CutClient;
 import io.ruthven.export.CutDescription;
-import io.ruthven.export.OrderedPipeline;
+import io.ruthven.export.ParallelTasks;
+import io.ruthven.export.Parallelism;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.tables.publish.Destination.SliceWriter;
-import io.ruthven.tables.store.ParallelTasks;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -17,12 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Downloads a cut in batches of slices, and writes each slice to a {@link Destination}. */
 public final class CutPublisher {
-    /** A row takes about 30 bytes with its share of the accounts, so a batch fills a quarter of the heap. */
-    private static final int HEAP_BYTES_PER_ROW = 120;
-
-    /** The buffers of an encoder take up to 12 MiB, and those of all another quarter of the heap. */
-    private static final int HEAP_BYTES_PER_ENCODER = 48 << 20;
-
     private final RuthvenClient client;
     private final long maxBatchRowCount;
 
@@ -36,7 +32,7 @@ public final class CutPublisher {
     public record PendingCut(Request request, CompletableFuture<Cut> firstSlice) {}
 
     public CutPublisher(RuthvenClient client) {
-        this(client, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_ROW);
+        this(client, CutBatches.DEFAULT_BATCH_ROW_COUNT);
     }
 
     /** A batch has at least one slice, whatever {@code maxBatchRowCount}. */
@@ -87,44 +83,30 @@ public final class CutPublisher {
     }
 
     private void writeBatches(CutRoot root, SliceRange slices, SliceWriter writer, int parallelism) throws IOException {
-        for (int next = slices.first(); next <= slices.last(); ) {
-            SliceRange range = selectBatch(root, new SliceRange(next, slices.last()));
-            // A client keeps the accounts of every slice that it has downloaded, so several batches cannot share one.
-            try (CutClient ownClient = range.equals(slices) ? null : new CutClient(client);
-                    Cut batch = (ownClient == null ? client.getCutClient() : ownClient)
-                            .getCut(root.position(), range)
-                            .join()) {
-                if (!batch.getRoot().equals(root)) {
-                    throw new IOException("the cluster has replaced the cut at position " + root.position());
-                }
-                writeBatch(batch, writer, Math.min(parallelism, range.getCount()));
-            }
-            next = range.last() + 1;
-        }
+        CutClient cuts = client.getCutClient();
+        // The next cut reuses the accounts if all fit in one batch.
+        CutBatches.Downloader downloader = (position, range) -> range.equals(slices)
+                ? cuts.getCut(position, range)
+                : CutBatches.Downloader.of(cuts).downloadSlices(position, range);
+        new CutBatches(downloader, Awaiter.BLOCKING, maxBatchRowCount)
+                .forEachBatch(
+                        root,
+                        slices,
+                        batch -> writeBatch(
+                                batch,
+                                writer,
+                                Math.min(parallelism, batch.getSlices().getCount())));
     }
 
-    private SliceRange selectBatch(CutRoot root, SliceRange remaining) {
-        long rowCount = 0;
-        for (int slice = remaining.first(); slice <= remaining.last(); slice++) {
-            rowCount += root.slices().get(slice).summary().rowCount();
-            if (rowCount > maxBatchRowCount && slice > remaining.first()) {
-                return new SliceRange(remaining.first(), slice - 1);
-            }
-        }
-        return remaining;
-    }
-
-    private static void writeBatch(Cut batch, SliceWriter writer, int parallelism) throws IOException {
-        int maxEncoderCount = (int) Math.max(2, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_ENCODER);
-        int threadCount = Math.min(parallelism, maxEncoderCount / 2);
-        int encoderCount =
-                Math.max(2, Math.min(maxEncoderCount, OrderedPipeline.getDefaultEncoderCount()) / threadCount);
+    private static void writeBatch(Cut batch, SliceWriter writer, int maxThreadCount) throws IOException {
+        Parallelism parallelism = Parallelism.ofThreads(maxThreadCount);
         ParallelTasks.processAll(
                 IntStream.rangeClosed(
                                 batch.getSlices().first(), batch.getSlices().last())
                         .boxed()
                         .toList(),
-                threadCount,
-                slice -> writer.writeSlice(batch.selectSlices(new SliceRange(slice, slice)), encoderCount));
+                parallelism.threadCount(),
+                slice -> writer.writeSlice(
+                        batch.selectSlices(new SliceRange(slice, slice)), parallelism.encoderCount()));
     }
 }

@@ -1,13 +1,13 @@
 package io.ruthven.tables.publish;
 
 import io.ruthven.export.CutDescription;
+import io.ruthven.export.ParallelTasks;
 import io.ruthven.export.ParquetExporter;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.tables.publish.ParquetManifest.SliceFile;
 import io.ruthven.tables.store.Contents;
 import io.ruthven.tables.store.ObjectStore;
-import io.ruthven.tables.store.ParallelTasks;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,5 +1,6 @@
 package io.ruthven.tables.store;
 
+import io.ruthven.export.ParallelTasks;
 import io.ruthven.tables.store.S3Store.Version;
 import java.io.Closeable;
 import java.io.IOException;

@@ -1,5 +1,6 @@
 package io.ruthven.tables.store;
 
+import io.ruthven.export.ParallelTasks;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

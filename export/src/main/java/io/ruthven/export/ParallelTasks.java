@@ -1,4 +1,4 @@
-package io.ruthven.tables.store;
+package io.ruthven.export;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
