@@ -12,6 +12,7 @@ import io.ruthven.faults.check.Violations;
 import io.ruthven.faults.inject.Fault;
 import io.ruthven.faults.inject.FaultyCluster;
 import io.ruthven.faults.workload.Workload;
+import io.ruthven.protocol.slice.Slices;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -27,7 +28,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -75,11 +78,16 @@ public final class FaultCheck implements Callable<Integer> {
 
     @Option(
             names = "--shards",
-            description = "The number of shard servers. With any, there are no reads and no administration.")
+            description = "The number of shard servers.")
     private int shardCount = 0;
 
     @Option(names = "--slices", description = "With --shards, the number of slices.")
     private int sliceCount = ShardTopology.DEFAULT_SLICE_COUNT;
+
+    @Option(
+            names = "--draw-topologies",
+            description = "With --shards, give each cluster 3 or 5 voters, and at most that many shard servers and --slices.")
+    private boolean drawsTopologies;
 
     @Option(names = "--base-port", description = "The first of 300 ports to use, or 0 for free ports.")
     private int basePort = LocalClusterSettings.FREE_PORTS;
@@ -137,6 +145,9 @@ public final class FaultCheck implements Callable<Integer> {
         if (shardCount == 0 && listFaults().stream().anyMatch(Fault::needsShards)) {
             throw new CommandLine.ParameterException(new CommandLine(this), "--kinds " + kinds + " requires --shards");
         }
+        if (shardCount == 0 && drawsTopologies) {
+            throw new CommandLine.ParameterException(new CommandLine(this), "--draw-topologies requires --shards");
+        }
         if (configFile != null) {
             return runCheck(directory -> recordRemoteCluster(directory, Objects.requireNonNull(configFile))) ? 0 : 1;
         }
@@ -176,18 +187,11 @@ public final class FaultCheck implements Callable<Integer> {
     private History recordLocalCluster(Path directory, int firstIndex) throws IOException, InterruptedException {
         Script script = createScript(seed + firstIndex, shardCount > 0);
         Random random = new Random(script.seed());
-        try (FaultyCluster cluster = new FaultyCluster(
-                        directory,
-                        new LocalClusterSettings(
-                                replicaCount,
-                                learnerCount,
-                                shardCount,
-                                sliceCount,
-                                basePort,
-                                false,
-                                shardCount == 0 ? Map.of() : Map.of("checkpoint_commands", SHARDED_CHECKPOINT_COMMANDS),
-                                Map.of(),
-                                List.of()));
+        LocalClusterSettings settings = selectTopology(new SplittableRandom(script.seed()));
+        printEvent("%d voters, %d learners, %d shard servers"
+                        .formatted(settings.replicaCount(), learnerCount, settings.shardCount())
+                + (shardCount == 0 ? "" : ", " + settings.sliceCount() + " slices"));
+        try (FaultyCluster cluster = new FaultyCluster(directory, settings);
                 Workload workload = new Workload(cluster.startReplicas(), script)) {
             workload.startLoad(rate, cutInterval);
             workload.startAdministration(cluster.getConfigFile(), directory, administrationInterval);
@@ -200,7 +204,7 @@ public final class FaultCheck implements Callable<Integer> {
                     Collections.shuffle(round, random);
                 }
                 Fault fault = round.remove(0);
-                int leaderOffset = random.nextBoolean() ? 0 : random.nextInt(1, replicaCount);
+                int leaderOffset = random.nextBoolean() ? 0 : random.nextInt(1, settings.replicaCount());
                 int durationMs = random.nextInt(MAX_FAULT_DURATION_MS);
                 printEvent("fault %d: %s at %s for %d ms; %d applied"
                         .formatted(
@@ -221,6 +225,30 @@ public final class FaultCheck implements Callable<Integer> {
             }
             return finishHistory(workload);
         }
+    }
+
+    private LocalClusterSettings selectTopology(SplittableRandom random) {
+        LocalClusterSettings stated = new LocalClusterSettings(
+                replicaCount,
+                learnerCount,
+                shardCount,
+                sliceCount,
+                basePort,
+                false,
+                shardCount == 0 ? Map.of() : Map.of("checkpoint_commands", SHARDED_CHECKPOINT_COMMANDS),
+                Map.of(),
+                List.of());
+        if (!drawsTopologies) {
+            return stated;
+        }
+        int drawnShardCount = random.nextInt(Slices.COPY_COUNT, shardCount + 1);
+        List<Integer> sliceCounts = IntStream.iterate(sliceCount, count -> count > 0, count -> count / 2)
+                .filter(count -> count * Slices.COPY_COUNT >= drawnShardCount)
+                .boxed()
+                .toList();
+        return stated.withReplicaCount(random.nextBoolean() ? 3 : 5)
+                .withShardCount(drawnShardCount)
+                .withSliceCount(sliceCounts.get(random.nextInt(sliceCounts.size())));
     }
 
     private List<Fault> listFaults() {

@@ -82,6 +82,7 @@ class PromisesTest {
                 directory,
                 LocalClusterSettings.DEFAULT.withShardCount(3).withSliceCount(8),
                 Fault.LOSE_DOMAIN,
+                Fault.ALTERED_FEED,
                 Fault.DAMAGED_SLICE_FILES,
                 Fault.KILL_ALL_SHARDS);
         Violations violations = HistoryChecker.checkHistory(history);

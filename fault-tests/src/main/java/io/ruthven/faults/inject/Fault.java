@@ -74,6 +74,8 @@ public enum Fault {
     DAMAGED_SLICE_FILES,
     /** A second process starts from a copy of a shard server's disk. The first must exit, and then restarts. */
     CLONED_SHARD_DISK,
+    /** The feeds of one failure domain have wrong quantities, and markers whose digests agree with those. */
+    ALTERED_FEED,
     /** A shard server is drained and killed. It then restarts, and gets copies again. */
     DRAIN_SHARD,
     /** SIGKILL of all shard servers, then a restart. Cuts wait for it. */
@@ -111,6 +113,7 @@ public enum Fault {
                     OLD_SHARD_DISK,
                     DAMAGED_SLICE_FILES,
                     CLONED_SHARD_DISK,
+                    ALTERED_FEED,
                     DRAIN_SHARD,
                     KILL_ALL_SHARDS -> true;
             case RESTART_IN_BARE_MAJORITY, KILL_ALL, KILL_OTHERS, STALE_MAJORITY, REPLAYING_VOTER -> false;

@@ -1,6 +1,7 @@
 package io.ruthven.faults.inject;
 
 import io.ruthven.cli.bench.TemporaryDirectory;
+import io.ruthven.cli.framework.Polling;
 import io.ruthven.cli.local.LocalCluster;
 import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.cli.local.LocalReplica;
@@ -107,6 +108,7 @@ public final class FaultyCluster implements AutoCloseable {
                 }
             }
             case CLONED_SHARD_DISK -> ShardDiskFaults.runClone(cluster, domain.get(0));
+            case ALTERED_FEED -> alterFeeds(domain);
             case DRAIN_SHARD -> {
                 ShardDiskFaults.setDrained(cluster, domain.get(0), true);
                 Thread.sleep(duration.toMillis());
@@ -173,6 +175,7 @@ public final class FaultyCluster implements AutoCloseable {
                     SLOW_LINK,
                     SLOW_PROCESS,
                     REPLACE_VOTER,
+                    ALTERED_FEED,
                     PAUSE_DOMAIN,
                     PARTITION_DOMAIN -> List.of();
             case KILL_SHARD -> List.of(domain.get(0), target);
@@ -229,6 +232,15 @@ public final class FaultyCluster implements AutoCloseable {
                 .filter(shard -> shard.failureDomain().equals(domain))
                 .map(shard -> cluster.getReplica(shard.getId()))
                 .toList();
+    }
+
+    /** Returns once a page has been altered. */
+    private void alterFeeds(List<LocalReplica> servers) {
+        long pageCount = network.getAlteredPageCount();
+        servers.forEach(server -> network.alterFeeds(server.getId()));
+        if (!Polling.waitUntil(VOTER_TIMEOUT, () -> network.getAlteredPageCount() > pageCount)) {
+            throw new IllegalStateException("no page of a feed to " + servers + " has been altered");
+        }
     }
 
     private void formStaleMajority(LocalReplica target, List<LocalReplica> others, Duration duration, IntConsumer probe)
@@ -337,7 +349,7 @@ public final class FaultyCluster implements AutoCloseable {
         int port = peer.address().getPort();
         InetSocketAddress address = InetSocketAddress.createUnresolved(
                 peer.address().getHostString(),
-                peer.id() == fromId ? port : network.startProxy(fromId, peer.id(), port));
+                peer.id() == fromId ? port : network.startProxy(fromId, peer.id(), port, cluster.getShardIds().contains(fromId)));
         return new ReplicaAddress(peer.id(), address, peer.httpAddress());
     }
 

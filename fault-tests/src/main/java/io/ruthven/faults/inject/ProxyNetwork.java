@@ -1,15 +1,22 @@
 package io.ruthven.faults.inject;
 
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.Bytes;
+import java.io.FilterOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -30,6 +37,8 @@ final class ProxyNetwork implements AutoCloseable {
 
     private final Set<Direction> blockedDirections = ConcurrentHashMap.newKeySet();
     private final Set<Integer> slowSenderIds = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> alteredReceiverIds = ConcurrentHashMap.newKeySet();
+    private final AtomicLong alteredPageCount = new AtomicLong();
     private final List<ServerSocket> listeners = new ArrayList<>();
     private final int minPort;
     private final int maxPort;
@@ -45,13 +54,13 @@ final class ProxyNetwork implements AutoCloseable {
     }
 
     /** Returns the port at which replica {@code fromId} reaches replica {@code toId}, which listens on {@code port}. */
-    int startProxy(int fromId, int toId, int port) throws IOException {
+    int startProxy(int fromId, int toId, int port, boolean isFromShard) throws IOException {
         ServerSocket listener = bindFreePort();
         listeners.add(listener);
         startThread(() -> {
             while (!listener.isClosed()) {
                 Socket accepted = listener.accept();
-                startThread(() -> forwardConnection(accepted, fromId, toId, port));
+                startThread(() -> forwardConnection(accepted, fromId, toId, port, isFromShard));
             }
         });
         return listener.getLocalPort();
@@ -65,7 +74,17 @@ final class ProxyNetwork implements AutoCloseable {
         slowSenderIds.add(fromId);
     }
 
+    /** Makes the feeds of shard server {@code shardId} wrong. */
+    void alterFeeds(int shardId) {
+        alteredReceiverIds.add(shardId);
+    }
+
+    long getAlteredPageCount() {
+        return alteredPageCount.get();
+    }
+
     void unblockAll() {
+        alteredReceiverIds.clear();
         slowSenderIds.clear();
         blockedDirections.clear();
     }
@@ -78,21 +97,23 @@ final class ProxyNetwork implements AutoCloseable {
         }
     }
 
-    private void forwardConnection(Socket accepted, int fromId, int toId, int port) throws IOException {
+    private void forwardConnection(Socket accepted, int fromId, int toId, int port, boolean isFromShard) throws IOException {
         try (accepted;
                 Socket target = new Socket(InetAddress.getLoopbackAddress(), port)) {
-            startThread(() -> forwardBytes(target, accepted, new Direction(toId, fromId)));
-            forwardBytes(accepted, target, new Direction(fromId, toId));
+            target.setTcpNoDelay(true);
+            accepted.setTcpNoDelay(true);
+            OutputStream responses = isFromShard ? new FrameFilter(accepted.getOutputStream(), fromId) : accepted.getOutputStream();
+            startThread(() -> forwardBytes(target, responses, new Direction(toId, fromId)));
+            forwardBytes(accepted, target.getOutputStream(), new Direction(fromId, toId));
         }
     }
 
-    private void forwardBytes(Socket source, Socket target, Direction direction) throws IOException {
+    private void forwardBytes(Socket source, OutputStream target, Direction direction) throws IOException {
         try (source;
                 target) {
-            target.setTcpNoDelay(true);
             byte[] buffer = new byte[BUFFER_BYTES];
             for (int length = 0; length >= 0; ) {
-                target.getOutputStream().write(buffer, 0, length);
+                target.write(buffer, 0, length);
                 boolean isSlow = slowSenderIds.contains(direction.fromId());
                 length = source.getInputStream().read(buffer, 0, isSlow ? SLOW_BYTES_PER_INTERVAL : BUFFER_BYTES);
                 if (isSlow) {
@@ -115,6 +136,43 @@ final class ProxyNetwork implements AutoCloseable {
                     throw e;
                 }
             }
+        }
+    }
+
+    /** Divides what a replica sends to a shard server into frames, for {@link FeedAlteration}. */
+    private final class FrameFilter extends FilterOutputStream {
+        private final int shardId;
+        private final FeedAlteration alteration = new FeedAlteration();
+        private final ByteWriter received = new ByteWriter();
+
+        FrameFilter(OutputStream output, int shardId) {
+            super(output);
+            this.shardId = shardId;
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+            received.writeRaw(bytes, offset, length);
+            ByteReader reader = new ByteReader(received.getArray(), 0, received.getLength());
+            ByteWriter frames = new ByteWriter();
+            while (reader.getRemaining() >= Integer.BYTES
+                    && reader.getRemaining() - Integer.BYTES >= Bytes.getInt(reader.getArray(), reader.getOffset())) {
+                byte[] frame = filterFrame(reader.readRaw(reader.readInt()));
+                frames.writeInt(frame.length).writeRaw(frame, 0, frame.length);
+            }
+            if (frames.getLength() > 0) {
+                byte[] rest = reader.readRaw(reader.getRemaining());
+                received.clear();
+                received.writeRaw(rest, 0, rest.length);
+                out.write(frames.getArray(), 0, frames.getLength());
+            }
+        }
+
+        private byte[] filterFrame(byte[] frame) {
+            boolean isAltered = alteredReceiverIds.contains(shardId);
+            byte[] result = isAltered || alteration.hasAltered() ? alteration.alterFrame(frame, isAltered) : frame;
+            alteredPageCount.addAndGet(isAltered && !Arrays.equals(result, frame) ? 1 : 0);
+            return result;
         }
     }
 

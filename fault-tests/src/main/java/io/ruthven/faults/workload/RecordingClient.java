@@ -26,6 +26,10 @@ final class RecordingClient {
         this.recorder = recorder;
     }
 
+    String getName() {
+        return name;
+    }
+
     RuthvenClient getClient() {
         return client;
     }

@@ -213,11 +213,12 @@ public final class Workload implements AutoCloseable {
 
     /** Records the longest time between two acknowledgements to one gateway that ended since the previous call. */
     public Duration recordOutage(String faultName, Duration maxGap) {
-        Duration gap = Duration.ofNanos(gateways.stream()
-                .mapToLong(RecordingClient::takeLongestGapNs)
-                .max()
-                .orElseThrow());
-        recorder.outages.add(new History.Outage(faultName, gap, maxGap));
+        Map.Entry<String, Long> longest = gateways.stream()
+                .map(gateway -> Map.entry(gateway.getName(), gateway.takeLongestGapNs()))
+                .max(Map.Entry.comparingByValue())
+                .orElseThrow();
+        Duration gap = Duration.ofNanos(longest.getValue());
+        recorder.outages.add(new History.Outage(faultName + " at " + longest.getKey(), gap, maxGap));
         return gap;
     }
 

@@ -1,13 +1,15 @@
 package io.ruthven.simulator.cluster;
 
+import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.simulator.model.ReferenceModel;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Checks that no command takes effect after a later command of its client. */
+/** Checks that no command takes effect after a later command of its client, and no booking before one that any client saw acknowledged. */
 final class OrderChecker {
     private final ReferenceModel model;
     private final Map<Command, Integer> submissionCounts = new HashMap<>();
@@ -20,6 +22,16 @@ final class OrderChecker {
     void recordSubmission(Command command) {
         model.recordSubmission(command);
         submissionCounts.merge(command, 1, Integer::sum);
+    }
+
+    /** Each cut equals a prefix of the log, so none then has {@code command} without what was acknowledged before its submission. */
+    static void checkRealTimeOrder(Command command, Result result, long acknowledgedPosition) {
+        if (result.status() == Status.APPLIED
+                && (command instanceof Booking || command instanceof Group)
+                && result.position() <= acknowledgedPosition) {
+            throw new AssertionError("real-time order: " + command + " has position " + result.position()
+                    + ", but was submitted after the acknowledgement of position " + acknowledgedPosition);
+        }
     }
 
     /** Receives the results of each client in submission order. */

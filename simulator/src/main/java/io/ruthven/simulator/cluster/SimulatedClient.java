@@ -97,10 +97,12 @@ public final class SimulatedClient {
 
     public CompletableFuture<Result> submitCommand(Command command) {
         checker.getOrderChecker().recordSubmission(command);
+        long acknowledgedPosition = checker.getAcknowledgedPosition();
         return trackCall(client.submit(command), checker::checkFailure, result -> {
                     cluster.getTrace().printEvent(() -> host + " got " + result + " for " + command);
                     checker.checkResult(command, result);
                     checker.getOrderChecker().checkResult(host, command, result);
+                    OrderChecker.checkRealTimeOrder(command, result, acknowledgedPosition);
                     minReadPosition = Math.max(minReadPosition, result.position());
                 })
                 .thenApply(Optional::orElseThrow);
