@@ -76,9 +76,7 @@ public final class FaultCheck implements Callable<Integer> {
     @Option(names = "--learners", description = "The number of learners.")
     private int learnerCount = 2;
 
-    @Option(
-            names = "--shards",
-            description = "The number of shard servers.")
+    @Option(names = "--shards", description = "The number of shard servers.")
     private int shardCount = 0;
 
     @Option(names = "--slices", description = "With --shards, the number of slices.")
@@ -86,7 +84,8 @@ public final class FaultCheck implements Callable<Integer> {
 
     @Option(
             names = "--draw-topologies",
-            description = "With --shards, give each cluster 3 or 5 voters, and at most that many shard servers and --slices.")
+            description =
+                    "With --shards, give each cluster 3 or 5 voters, and at most that many shard servers and --slices.")
     private boolean drawsTopologies;
 
     @Option(names = "--base-port", description = "The first of 300 ports to use, or 0 for free ports.")

@@ -64,7 +64,9 @@ class ReshardingScenarioTest {
             scenario.submitCommand(createFill("fill-" + count, 1));
             book.awaitLogEnd();
             subscriber.awaitLogEnd();
-            assertThat(cluster.awaitResult(book.takeSnapshot("snapshot-" + count)).isDownloaded()).isFalse();
+            assertThat(cluster.awaitResult(book.takeSnapshot("snapshot-" + count))
+                            .isDownloaded())
+                    .isFalse();
             cluster.runFor(Duration.ofMillis(100));
         }
     }
@@ -74,7 +76,8 @@ class ReshardingScenarioTest {
     void retryAndAmendmentsFindTheirFillsAfterEveryCopyHasMoved() {
         Fill fill = createFill("unanswered", 5);
         Fill lateFill = createFill("late", 7);
-        assertThat(scenario.submitCommand(new Cancel(createId("early-cancel"), lateFill.id())).reason())
+        assertThat(scenario.submitCommand(new Cancel(createId("early-cancel"), lateFill.id()))
+                        .reason())
                 .isEqualTo(Reason.PENDING);
         SimulatedClient gateway = cluster.startClient(ClientSettings.DEFAULT.withTimeout(Duration.ofMillis(300)));
         cluster.awaitResult(gateway.submitCommand(createFill("first", 1)));
@@ -91,7 +94,9 @@ class ReshardingScenarioTest {
         scenario.submitCommand(lateFill);
         assertThat(readQuantities()).containsExactly(1);
         SliceMap map = audit.readStatus(0).map();
-        assertThat(cluster.awaitResult(gateway.getUncheckedClient().submit(new DrainShard(oldServers.get(0).getId(), true))).status())
+        assertThat(cluster.awaitResult(gateway.getUncheckedClient()
+                                .submit(new DrainShard(oldServers.get(0).getId(), true)))
+                        .status())
                 .isEqualTo(Status.DUPLICATE);
         cluster.runFor(Duration.ofSeconds(2));
         assertThat(audit.readStatus(0).map()).isEqualTo(map);
@@ -114,7 +119,8 @@ class ReshardingScenarioTest {
 
         subscriber.awaitLogEnd();
         book.awaitLogEnd();
-        assertThat(cluster.awaitResult(book.takeSnapshot("resumed")).isDownloaded()).isFalse();
+        assertThat(cluster.awaitResult(book.takeSnapshot("resumed")).isDownloaded())
+                .isFalse();
     }
 
     /** F57: a running copy, one from an earlier file and one from a peer's must write the same confirmed file. */
@@ -173,7 +179,9 @@ class ReshardingScenarioTest {
         oldServers.forEach(server -> scenario.submitCommand(new DrainShard(server.getId(), true)));
         for (SimulatedShardServer server : oldServers) {
             for (int count = 0; !audit.readStatus(server.getId()).copies().isEmpty(); count++) {
-                assertThat(count).as("polls until %s has no copies", server.getHost()).isLessThan(600);
+                assertThat(count)
+                        .as("polls until %s has no copies", server.getHost())
+                        .isLessThan(600);
                 cluster.runFor(Duration.ofMillis(100));
             }
         }
@@ -182,11 +190,15 @@ class ReshardingScenarioTest {
 
     private List<SimulatedShardServer> listServers() {
         List<Integer> shardIds = audit.readStatus(0).map().getShardIds(SLICE);
-        return cluster.getShards().stream().filter(server -> shardIds.contains(server.getId())).toList();
+        return cluster.getShards().stream()
+                .filter(server -> shardIds.contains(server.getId()))
+                .toList();
     }
 
     private List<Integer> readQuantities() {
-        return cluster.awaitResult(scenario.client.readPositions(ACCOUNT_ID, 0, cluster.getModel().getPosition()))
+        return cluster
+                .awaitResult(scenario.client.readPositions(
+                        ACCOUNT_ID, 0, cluster.getModel().getPosition()))
                 .orElseThrow()
                 .value()
                 .stream()

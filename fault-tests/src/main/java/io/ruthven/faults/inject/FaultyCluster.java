@@ -349,7 +349,10 @@ public final class FaultyCluster implements AutoCloseable {
         int port = peer.address().getPort();
         InetSocketAddress address = InetSocketAddress.createUnresolved(
                 peer.address().getHostString(),
-                peer.id() == fromId ? port : network.startProxy(fromId, peer.id(), port, cluster.getShardIds().contains(fromId)));
+                peer.id() == fromId
+                        ? port
+                        : network.startProxy(
+                                fromId, peer.id(), port, cluster.getShardIds().contains(fromId)));
         return new ReplicaAddress(peer.id(), address, peer.httpAddress());
     }
 

@@ -97,12 +97,14 @@ final class ProxyNetwork implements AutoCloseable {
         }
     }
 
-    private void forwardConnection(Socket accepted, int fromId, int toId, int port, boolean isFromShard) throws IOException {
+    private void forwardConnection(Socket accepted, int fromId, int toId, int port, boolean isFromShard)
+            throws IOException {
         try (accepted;
                 Socket target = new Socket(InetAddress.getLoopbackAddress(), port)) {
             target.setTcpNoDelay(true);
             accepted.setTcpNoDelay(true);
-            OutputStream responses = isFromShard ? new FrameFilter(accepted.getOutputStream(), fromId) : accepted.getOutputStream();
+            OutputStream responses =
+                    isFromShard ? new FrameFilter(accepted.getOutputStream(), fromId) : accepted.getOutputStream();
             startThread(() -> forwardBytes(target, responses, new Direction(toId, fromId)));
             forwardBytes(accepted, target.getOutputStream(), new Direction(fromId, toId));
         }
