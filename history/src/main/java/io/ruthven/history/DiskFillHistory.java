@@ -8,6 +8,7 @@ import io.ruthven.history.index.IndexFileWriter;
 import io.ruthven.history.index.IndexLoader;
 import io.ruthven.history.index.IndexedSegment;
 import io.ruthven.history.index.KeyHasher;
+import io.ruthven.state.history.Expansions;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryCursor;
 import io.ruthven.state.history.HistoryRecord;
@@ -45,6 +46,7 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
     private final FingerprintIndex index;
     private final KeyLookup lookup;
     private final Executor proberExecutor;
+    private final Expansions expansions = new Expansions(this::openStoredCursors);
     private IndexFileWriter indexFileWriter;
     private boolean isLoadingIndex;
     private volatile KeyHasher hasher = new KeyHasher(0);
@@ -224,11 +226,23 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
 
     @Override
     public HistoryCursor openCursor(long firstPosition, long lastPosition) {
-        return new RecordCursor(log, segments, environment.pacer(), firstPosition, lastPosition);
+        return expansions.expandCursor(
+                new RecordCursor(log, segments, environment.pacer(), firstPosition, lastPosition), 0);
     }
 
     @Override
     public List<HistoryCursor> openParallelCursors(long firstPosition, long lastPosition) {
+        return openParallelCursors(firstPosition, lastPosition, 0);
+    }
+
+    @Override
+    public List<HistoryCursor> openParallelCursors(long firstPosition, long lastPosition, int instrumentId) {
+        return openStoredCursors(firstPosition, lastPosition).stream()
+                .map(cursor -> expansions.expandCursor(cursor, instrumentId))
+                .toList();
+    }
+
+    private List<HistoryCursor> openStoredCursors(long firstPosition, long lastPosition) {
         return new RecordCursor(log, segments, IoPacer.UNPACED, firstPosition, lastPosition)
                 .splitIntoRanges(environment.settings().getBlocksPerCursor());
     }

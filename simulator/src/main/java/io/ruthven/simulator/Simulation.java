@@ -44,6 +44,9 @@ public final class Simulation {
             // Lasts for about 2 to 200 fills of a slice, so ordinary fills read, and allowances are renewed.
             cluster.restartWithOverflowAllowance(1L << random.nextInt(12, 20));
         }
+        if (random.nextInt(3) > 0) {
+            cluster.restartWithMaxInlineRowCount(random.nextInt(4));
+        }
         return cluster;
     }
 

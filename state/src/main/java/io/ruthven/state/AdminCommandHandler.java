@@ -178,6 +178,8 @@ final class AdminCommandHandler {
             case HEADER_REPORT -> shardRules.addHeaderReport((HeaderReport) command);
             case WATCH_ROWS, ROW_VALUES, RELEASE_ROWS, RESUME_CLIENT, ROW_REPORT ->
                 throw new IllegalArgumentException(command.getType() + " belongs to the rules of watches");
+            case STAGE_CHANGES, COMMIT_ACTION ->
+                throw new IllegalArgumentException(command.getType() + " belongs to the rules of staged plans");
             case UPDATE_INSTRUMENT, UPDATE_ACCOUNT ->
                 throw new IllegalArgumentException(command.getType() + " must be merged into its definition");
             case FILL,
@@ -234,7 +236,7 @@ final class AdminCommandHandler {
                     DRAIN_SHARD -> {}
             case MARK_READ, MARK_LOOKUP -> {}
             case RELEASE_CUT, SET_RETENTION, DELETE_HISTORY, CHECKPOINT, CHECKSUM_REPORT, DESCRIBE_CUT -> {}
-            case WATCH_ROWS, ROW_VALUES, RELEASE_ROWS, RESUME_CLIENT, ROW_REPORT -> {}
+            case WATCH_ROWS, ROW_VALUES, RELEASE_ROWS, RESUME_CLIENT, ROW_REPORT, STAGE_CHANGES, COMMIT_ACTION -> {}
             case DELETE_UNUSED_HISTORY,
                     RESEND,
                     DEFINE_SOURCE,
@@ -450,6 +452,7 @@ final class AdminCommandHandler {
     }
 
     private void addCheckpoint() {
+        state.getLedger().getStaging().discardPlan();
         catalogs.addCheckpoint(state.getRecorder().pollMaxEpochDay());
     }
 

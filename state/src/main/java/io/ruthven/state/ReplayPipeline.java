@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rebuilds old cuts, one at a time. Several threads read, parse and resolve consecutive ranges of the history, and one
@@ -19,6 +20,9 @@ import java.util.stream.Stream;
 public final class ReplayPipeline {
     /** The number of ranges that are being read or await their replay. */
     private static final int RANGE_BUFFER_COUNT = 6;
+
+    /** Exceeds what a range of stored records fills. */
+    private static final int MAX_BATCH_COUNT = 512;
 
     private final Executor readers;
     private final Executor replayer;
@@ -83,11 +87,20 @@ public final class ReplayPipeline {
     private static final class RangeBuffer {
         private final List<RecordedBatch> batches = new ArrayList<>();
         private int batchCount;
+
+        /** The rest of a range that has exceeded the batches, because it has the continuations of a staged plan. */
+        private @Nullable HistoryCursor remainder;
+
         CompletableFuture<Void> released = CompletableFuture.allOf();
 
         void readBatches(HistoryCursor range, HistoryReplay replay) {
             batchCount = 0;
+            remainder = null;
             do {
+                if (batchCount == MAX_BATCH_COUNT) {
+                    remainder = range;
+                    return;
+                }
                 if (batchCount == batches.size()) {
                     batches.add(new RecordedBatch());
                 }
@@ -96,6 +109,10 @@ public final class ReplayPipeline {
 
         void replayBatches(HistoryReplay replay) {
             batches.subList(0, batchCount).forEach(replay::replayBatch);
+            while (remainder != null) {
+                readBatches(remainder, replay);
+                batches.subList(0, batchCount).forEach(replay::replayBatch);
+            }
         }
     }
 }

@@ -17,6 +17,7 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.ResultSink;
 import io.ruthven.protocol.command.SourceStatistics;
+import io.ruthven.protocol.command.StagingCommand;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.command.WatchCommand;
 import io.ruthven.protocol.cut.CutRoot;
@@ -25,7 +26,9 @@ import io.ruthven.protocol.slice.SliceMap;
 import io.ruthven.rows.cut.CutSource;
 import io.ruthven.rows.position.PositionStore;
 import io.ruthven.state.booking.Ledger;
+import io.ruthven.state.booking.action.StagingRules;
 import io.ruthven.state.booking.context.MissingRowException;
+import io.ruthven.state.booking.staging.PlanFactory;
 import io.ruthven.state.booking.trade.StatelessRules;
 import io.ruthven.state.catalog.CatalogReads;
 import io.ruthven.state.catalog.Catalogs;
@@ -314,6 +317,14 @@ public final class StateMachine {
         return catalogs.getClients();
     }
 
+    public StagingRules getStaging() {
+        return state.getLedger().getStaging();
+    }
+
+    public PlanFactory createPlanFactory() {
+        return state.getLedger().createPlanFactory();
+    }
+
     public WatchRules getWatches() {
         return watchRules;
     }
@@ -521,6 +532,9 @@ public final class StateMachine {
         }
         if (command instanceof Booking || command instanceof Group) {
             return state.getLedger().applyBookings(command, principal);
+        }
+        if (command instanceof StagingCommand stagingCommand) {
+            return getStaging().applyCommand(stagingCommand);
         }
         return command instanceof WatchCommand watchCommand
                 ? watchRules.applyCommand(watchCommand, principal)

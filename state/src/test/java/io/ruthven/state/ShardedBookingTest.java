@@ -175,7 +175,7 @@ class ShardedBookingTest {
     }
 
     @Test
-    void actionOnTooManyRowsIsRejected() {
+    void actionOnTooManyRowsIsDeferredUntilItHasAPlan() {
         Split split = new Split(Commands.createBackOfficeId("split"), STOCK, 2, 1, "split");
         state.requireApplied(createFill("f", "1", "1"));
 
@@ -186,7 +186,7 @@ class ShardedBookingTest {
         sharded.applyInternal(new RowValues(watchId, RowValues.Progress.OVERSIZED, List.of(), List.of()));
         state.restartMachine(1);
         assertThat(state.machine.planAhead(split, Runnable::run)).isCompleted();
-        state.requireRejected(split, Reason.ROWS_ON_SHARD_SERVERS);
+        assertThat(isDeferred(state, split)).isTrue();
     }
 
     @Test

@@ -25,6 +25,7 @@ class ShardedDifferentialTest {
     private static final List<Long> ALLOWANCES = List.of(1L, 8L, 1L << 20, 1L << 53, StartSharding.MAX_ALLOWANCE);
 
     private final Set<String> outcomes = new TreeSet<>();
+    private boolean stagesActions;
 
     @Test
     void everyCommandTypeHasTheSameEffectInBothTopologies() {
@@ -82,10 +83,39 @@ class ShardedDifferentialTest {
                         CommandType.SPLIT);
     }
 
+    @Test
+    void stagedPlansEqualInlineOnesForEveryTypeOfAction() {
+        stagesActions = true;
+        for (int seed = 0; seed < 2 * SEED_COUNT; seed++) {
+            compareMachines(seed, new TinyBookGenerator(seed)::generateCommands);
+            compareMachines(seed, new CommandGenerator(seed)::generateCommands);
+        }
+
+        assertThat(listTypes("APPLIED after a plan"))
+                .containsExactlyInAnyOrderElementsOf(Arrays.stream(CommandType.values())
+                        .filter(CommandType::mayChangeManyRows)
+                        .toList());
+        assertThat(outcomes)
+                .contains("OVERFLOW after a plan", "INEXACT_SPLIT after a plan", "NOT_RETIRABLE after a plan");
+    }
+
+    @Test
+    void stagedPlansOfManyAccountsAndRunsEqualInlineOnes() {
+        stagesActions = true;
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            WideBookGenerator generator = new WideBookGenerator(seed);
+            compareMachines(seed, position -> generator.generateCommands());
+        }
+
+        assertThat(listTypes("APPLIED after 3 runs"))
+                .contains(CommandType.SPLIT, CommandType.DELIVERING_EXPIRY, CommandType.REVERSAL);
+        assertThat(outcomes).contains("INEXACT_SPLIT after a plan", "ROW_HAS_BALANCE after a plan");
+    }
+
     private void compareMachines(int seed, LongFunction<List<Command>> generator) {
         int sliceCount = seed % 16 == 15 ? Slices.BUCKET_COUNT : 1 << seed % 4;
         TopologyComparison comparison = new TopologyComparison(
-                seed, new StartSharding(sliceCount, ALLOWANCES.get(seed % ALLOWANCES.size())), outcomes);
+                seed, new StartSharding(sliceCount, ALLOWANCES.get(seed % ALLOWANCES.size())), stagesActions, outcomes);
         for (int commandCount = 0; commandCount < COMMAND_COUNT; commandCount++) {
             generator.apply(comparison.getPosition()).forEach(comparison::submitCommand);
         }

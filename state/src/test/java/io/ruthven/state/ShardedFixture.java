@@ -112,7 +112,7 @@ final class ShardedFixture {
         return switch (target.kind()) {
             case ROW -> row.key() == target.id();
             case ACCOUNT -> false;
-            case INSTRUMENT -> RowKey.getInstrumentId(row.key()) == target.id();
+            case INSTRUMENT, SCANNED_INSTRUMENT -> RowKey.getInstrumentId(row.key()) == target.id();
             case LARGE_ROWS ->
                 row.isLarge() && Slices.getSlice(RowKey.getAccountId(row.key()), slices.length) == target.id();
         };

@@ -9,10 +9,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Genesis;
+import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.Split;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a split and its reversal read must not depend on the number of other commands. */
 class SplitScanTest {
@@ -32,6 +35,20 @@ class SplitScanTest {
         state.requireApplied(SPLIT);
 
         assertThat(state.getRows()).containsExactly(createRow(STOCK, "200", "0"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, SPLIT_TOO_LATE, 102", "4, NONE, 202"})
+    void splitAfterALongExDateIsRejectedOnlyBeforeVersion4(
+            int version, Reason expectedReason, String expectedQuantity) {
+        state = new StateFixture(version);
+        state.requireApplied(createFill("held", "100", "0"), createFill(createId(1, "first"), STOCK, "1", "0"));
+        state.skipPositions(SCAN_LIMIT);
+        state.requireApplied(createFill(createId(1, "last"), STOCK, "1", "0"));
+
+        assertThat(state.applyCommand(SPLIT).reason()).isEqualTo(expectedReason);
+
+        assertThat(state.getRows()).containsExactly(createRow(STOCK, expectedQuantity, "0"));
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.ruthven.state;
 
-import static io.ruthven.state.Commands.OPTION;
 import static io.ruthven.state.Commands.STOCK;
 import static io.ruthven.state.Commands.createBackOfficeId;
 import static io.ruthven.state.Commands.createCorrection;
@@ -9,7 +8,6 @@ import static io.ruthven.state.Commands.createId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.Execution;
@@ -17,17 +15,14 @@ import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.OpeningPosition;
-import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Retirement;
 import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.Split;
-import io.ruthven.protocol.command.StartSharding;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -53,48 +48,6 @@ class StateKnownIssuesTest {
         assertThatThrownBy(() -> state.requireRejected(opening, Reason.ROW_HAS_BALANCE))
                 .isInstanceOf(AssertionError.class)
                 .hasMessageContaining("APPLIED");
-    }
-
-    /** Later commands wait for each record that is read. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void lateSplitAndItsReversalReadNoFillsOfOtherInstruments(boolean isReversal) {
-        StateFixture state = new StateFixture();
-        Split split = new Split(createBackOfficeId(1, "split"), STOCK, 2, 1, "2 for 1");
-        state.requireApplied(isReversal ? split : createFill(createId(1, "new"), STOCK, "1", "1"));
-        IntStream.range(0, 1000)
-                .forEach(index -> state.requireApplied(createFill(createId(1, "other" + index), OPTION, "1", "1")));
-        state.requireApplied(createFill("old", "1", "1"));
-        AtomicInteger recordCount = state.countScannedRecords();
-
-        state.requireApplied(isReversal ? new Reversal(createBackOfficeId(1, "undo"), split.id(), "error") : split);
-
-        assertThatThrownBy(() -> assertThat(recordCount.get()).isLessThan(50))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageFindingMatch("100\\d");
-    }
-
-    /** The sequencer applies no other command between the rows of one position. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void splitComputesABoundedNumberOfRowsInOneCommand(boolean isSharded) {
-        ShardedFixture sharded = new ShardedFixture(new StartSharding(4));
-        StateFixture state = isSharded ? sharded.state : new StateFixture();
-        for (int accountId = 1000; accountId < 6000; accountId++) {
-            state.requireApplied(
-                    new PutAccount(new Account(accountId, "holder-" + accountId, "")),
-                    Fill.of(createId("f" + accountId), accountId, STOCK, BigDecimal.ONE, BigDecimal.ONE));
-        }
-        Split split = new Split(createBackOfficeId(1, "split"), STOCK, 2, 1, "2 for 1");
-
-        Result result = isSharded ? sharded.applyWithWatches(split) : state.applyCommand(split);
-
-        int rowCount = state.getEntries(result.position()).stream()
-                .mapToInt(entry -> entry.changes().size())
-                .sum();
-        assertThatThrownBy(() -> assertThat(rowCount).isLessThanOrEqualTo(1000))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("5000");
     }
 
     @Test

@@ -19,6 +19,7 @@ import io.ruthven.protocol.command.CheckpointSlices;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CommitAction;
 import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.CreatePastCut;
@@ -47,6 +48,7 @@ import io.ruthven.protocol.command.MarksVersion;
 import io.ruthven.protocol.command.OpeningBatch;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.OpeningRows;
+import io.ruthven.protocol.command.PlanSummary;
 import io.ruthven.protocol.command.PressureReport;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutAccounts;
@@ -58,6 +60,7 @@ import io.ruthven.protocol.command.RemoveCopy;
 import io.ruthven.protocol.command.Resend;
 import io.ruthven.protocol.command.ResetLogTime;
 import io.ruthven.protocol.command.RestoreMarks;
+import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.ResumeClient;
 import io.ruthven.protocol.command.Retirement;
 import io.ruthven.protocol.command.RetractHeld;
@@ -69,6 +72,7 @@ import io.ruthven.protocol.command.SetAttributes;
 import io.ruthven.protocol.command.SetRetention;
 import io.ruthven.protocol.command.SliceReport;
 import io.ruthven.protocol.command.Split;
+import io.ruthven.protocol.command.StageChanges;
 import io.ruthven.protocol.command.StartSharding;
 import io.ruthven.protocol.command.Trade;
 import io.ruthven.protocol.command.Transfer;
@@ -204,6 +208,14 @@ final class TinyBookGenerator {
                 new RowValues(position, RowValues.Progress.LOADED, List.of(), List.of()),
                 new ReleaseRows(position),
                 new ResumeClient(position),
+                new StageChanges(1, true, new byte[] {1, 0}, List.of()),
+                new CommitAction(
+                        position,
+                        new Split(createBackOfficeId(name), STOCK, 2, 1, "split"),
+                        1,
+                        Result.ofApplied(position),
+                        List.of(),
+                        PlanSummary.EMPTY),
                 new RowReport(position, 1, new UUID(0, 0), false, List.of()),
                 new CheckpointSlices(random.nextBoolean()),
                 new FileReport(

@@ -18,15 +18,20 @@ import io.ruthven.protocol.command.ResumeClient;
 import io.ruthven.protocol.command.RowValue;
 import io.ruthven.protocol.command.RowValues;
 import io.ruthven.protocol.command.RowValues.Progress;
+import io.ruthven.protocol.command.StagingCommand;
 import io.ruthven.protocol.command.StartSharding;
+import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.command.WatchCommand;
 import io.ruthven.protocol.command.WatchRows;
 import io.ruthven.protocol.command.WatchTarget;
 import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.cut.RowBatch;
+import io.ruthven.protocol.feed.ChangeDigests;
 import io.ruthven.state.catalog.RowCatalog;
 import io.ruthven.state.catalog.Watch;
 import io.ruthven.state.client.DeferredClients;
+import io.ruthven.state.feed.ChangeExtractor;
+import io.ruthven.state.history.FillHistory;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -42,6 +47,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The unsharded machine gets each command when the sharded one decides it, and a command without an effect at every other
  * position, so positions are equal too. A second sharded machine takes the fast paths, and is restored at each checkpoint.
+ *
+ * <p>If actions are staged, the unsharded machine still plans them inline. A second one gets the staged plans.
  */
 final class TopologyComparison {
     private static final int MAX_DEFERRAL_COUNT = 20;
@@ -62,21 +69,26 @@ final class TopologyComparison {
     private final SplittableRandom random;
     private final Set<String> outcomes;
     private final StateFixture unsharded = new StateFixture(StateMachine.VERSION, new AdvanceLogTime());
+    private final StateFixture unshardedWithPlans = new StateFixture(StateMachine.VERSION, new AdvanceLogTime());
     private final ShardedFixture sharded;
     private final StateFixture restored;
     private final ByteWriter unappliedBatch = new ByteWriter();
     private final List<Result> expectedResults = new ArrayList<>();
     private final List<Lease> leases = new ArrayList<>();
     private final List<Long> unreleasedWatchIds = new ArrayList<>();
+    private final PlanDriver plans;
+    private final boolean stagesActions;
     private int lastClosedEpochDay;
 
     /** {@code outcomes} receives each command type with what happened to it. */
-    TopologyComparison(int seed, StartSharding start, Set<String> outcomes) {
+    TopologyComparison(int seed, StartSharding start, boolean stagesActions, Set<String> outcomes) {
+        this.stagesActions = stagesActions;
         this.seed = seed;
         this.random = new SplittableRandom(seed);
         this.outcomes = outcomes;
         sharded = new ShardedFixture(start);
         restored = new StateFixture(StateMachine.VERSION, start);
+        plans = new PlanDriver(sharded, unsharded, random, this::applyInternal);
     }
 
     long getPosition() {
@@ -97,9 +109,22 @@ final class TopologyComparison {
                     pin.confirmed())));
         } else if (command instanceof CreatePastCut cut) {
             tryCommand(new Lease(new CreatePastCut(cut.requestId(), cut.position(), true)));
-        } else if (!(command instanceof WatchCommand || command instanceof DeleteHistory)) {
+        } else if (stagesActions
+                && command.getType().mayChangeManyRows()
+                && !plans.isPlanning()
+                && plans.tryStartPlan(command)) {
+            outcomes.add(command.getType() + " staged");
+        } else if (!(command instanceof WatchCommand
+                || command instanceof StagingCommand
+                || command instanceof DeleteHistory)) {
             // A deletion waits for stable slice files, which this comparison lacks.
             tryCommand(new Lease(command));
+        }
+        while (plans.isPlanning() && random.nextInt(3) > 0) {
+            plans.advancePlan();
+        }
+        if (plans.isPlanning() && random.nextInt(1 + seed % 9) == 0) {
+            commitPlan();
         }
         renewAllowance();
         while (!leases.isEmpty() && random.nextInt(3) < leases.size()) {
@@ -111,6 +136,9 @@ final class TopologyComparison {
     }
 
     void finish() {
+        if (plans.isPlanning()) {
+            commitPlan();
+        }
         while (!leases.isEmpty()) {
             advanceLease(leases.remove(0));
         }
@@ -118,9 +146,32 @@ final class TopologyComparison {
         assertThat(restored.readRecords()).as("seed %d", seed).isEqualTo(sharded.state.readRecords());
         assertThat(restored.getRows()).isEmpty();
         assertThat(sharded.state.machine.getSourceStatistics()).isEqualTo(unsharded.machine.getSourceStatistics());
+        ChangeDigests digests = new ChangeDigests();
+        ChangeExtractor extractor = new ChangeExtractor();
+        FillHistory.scanRecords(
+                sharded.state.history, 1, getPosition(), record -> extractor.extractChanges(record, digests));
+        assertThat(sharded.state.machine.findShardCatalog().getChangeDigests().getSliceDigest(0, 1))
+                .as("seed %d", seed)
+                .isEqualTo(digests.getSliceDigest(0, 1));
     }
 
-    private void tryCommand(Lease lease) {
+    private void commitPlan() {
+        Command booking = plans.commitPlan();
+        Result result = tryCommand(new Lease(booking));
+        outcomes.add(booking.getType() + " " + result.status() + " after a plan");
+        outcomes.add(result.reason() + " after a plan");
+        if (result.status() != Status.APPLIED) {
+            return;
+        }
+        outcomes.add(booking.getType() + " APPLIED after " + Math.min(3, plans.getRunCount()) + " runs");
+        long position = tryCommand(new Lease(new CreateCut("plan-" + getPosition(), "", CutRoot.FORMAT_VERSION)))
+                .position();
+        assertThat(unshardedWithPlans.rebuildCut(position).getChecksum())
+                .as("seed %d, %s", seed, booking)
+                .isEqualTo(unsharded.cuts.get(position).getChecksum());
+    }
+
+    private Result tryCommand(Lease lease) {
         Command command = Objects.requireNonNull(lease.command);
         Result result = sharded.state.applyWithoutFastPaths(command);
         command.encode(unappliedBatch);
@@ -128,7 +179,7 @@ final class TopologyComparison {
         outcomes.add(command.getType() + " " + (result.reason() == Reason.NONE ? result.status() : result.reason()));
         if (result.equals(WatchRules.SKIPPED)) {
             deferCommand(lease);
-            return;
+            return result;
         }
         if (lease.deferralCount > 0) {
             outcomes.add(command.getType() + " " + result.status() + " after a deferral");
@@ -144,15 +195,21 @@ final class TopologyComparison {
                     .as("seed %d", seed)
                     .isEqualTo(sharded.state.checkpoints.get(getPosition()));
             restored.restoreLastCheckpoint(1);
+            if (stagesActions) {
+                assertThat(unshardedWithPlans.checkpoints.get(getPosition()))
+                        .as("seed %d", seed)
+                        .isEqualTo(unsharded.checkpoints.get(getPosition()));
+            }
             beginEntry();
         }
+        return result;
     }
 
     private void deferCommand(Lease lease) {
         assertThat(sharded.state.readRecords(getPosition(), getPosition())).isEmpty();
         assertThat(++lease.deferralCount).as("seed %d, %s", seed, lease.command).isLessThan(MAX_DEFERRAL_COUNT);
         List<WatchTarget> missing = sharded.getMissingTargets();
-        unsharded.requireApplied(new AdvanceLogTime());
+        skipUnshardedPosition();
         applyInternal(new ResumeClient(DeferredClients.ANONYMOUS_CLIENT_ID));
         startWatch(lease, missing);
     }
@@ -160,14 +217,14 @@ final class TopologyComparison {
     /** The records are the change stream. */
     private void compareResult(Command command, Result result) {
         if (command instanceof CheckpointSlices && result.isSuccess()) {
-            unsharded.requireApplied(new Checkpoint());
+            assertThat(applyUnsharded(new Checkpoint()).status()).isEqualTo(Status.APPLIED);
             return;
         }
         if (result.reason() == Reason.UNSUPPORTED_WHEN_SHARDED || command instanceof StartSharding) {
-            unsharded.requireApplied(new AdvanceLogTime());
+            skipUnshardedPosition();
             return;
         }
-        Result expected = unsharded.applyCommand(command);
+        Result expected = applyUnsharded(command);
         if (expected.reason() != Reason.NOT_SHARDED) {
             assertThat(result).as("seed %d, %s", seed, command).isEqualTo(expected);
             assertThat(sharded.state.readRecords(getPosition(), getPosition()))
@@ -251,7 +308,29 @@ final class TopologyComparison {
     private void applyInternal(Command command) {
         applyRestoredBatch();
         assertThat(restored.applyBytes(command.toBytes(), "")).containsExactly(sharded.applyInternal(command));
-        unsharded.requireApplied(new AdvanceLogTime());
+        if (command instanceof StagingCommand) {
+            unshardedWithPlans.requireApplied(command);
+            unsharded.requireApplied(new AdvanceLogTime());
+        } else {
+            skipUnshardedPosition();
+        }
+    }
+
+    private void skipUnshardedPosition() {
+        assertThat(applyUnsharded(new AdvanceLogTime()).status()).isEqualTo(Status.APPLIED);
+    }
+
+    private Result applyUnsharded(Command command) {
+        Result result = unsharded.applyCommand(command);
+        if (stagesActions) {
+            assertThat(unshardedWithPlans.applyCommand(command))
+                    .as("seed %d, %s", seed, command)
+                    .isEqualTo(result);
+            assertThat(unshardedWithPlans.readRecords(getPosition(), getPosition()))
+                    .as("seed %d, %s", seed, command)
+                    .isEqualTo(unsharded.readRecords(getPosition(), getPosition()));
+        }
+        return result;
     }
 
     private void applyRestoredBatch() {
@@ -265,6 +344,7 @@ final class TopologyComparison {
     /** A checkpoint ends its log entry. */
     private void beginEntry() {
         long timeMicros = StateFixture.START_MICROS + getPosition();
-        List.of(unsharded, sharded.state, restored).forEach(state -> state.machine.beginEntry(1, timeMicros));
+        List.of(unsharded, unshardedWithPlans, sharded.state, restored)
+                .forEach(state -> state.machine.beginEntry(1, timeMicros));
     }
 }

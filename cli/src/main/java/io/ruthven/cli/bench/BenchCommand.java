@@ -8,6 +8,7 @@ import io.ruthven.cli.local.LocalCluster;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.loadgen.action.LargeSplitScenario;
 import io.ruthven.loadgen.cluster.Consumers;
 import io.ruthven.loadgen.cluster.RuthvenTarget;
 import io.ruthven.loadgen.report.BenchmarkResults;
@@ -82,6 +83,12 @@ public final class BenchCommand extends BenchmarkCommand {
             description = "Whether they amend recent fills or any earlier ones (default: recent).")
     private AmendmentMix.OriginalAge originalAge = AmendmentMix.OriginalAge.RECENT;
 
+    @Option(
+            names = "--holders",
+            paramLabel = "N",
+            description = "The accounts of the scenario large-split (default: 1000000).")
+    private int holderCount = 1_000_000;
+
     @Mixin
     private RiskJobOptions riskOptions;
 
@@ -111,6 +118,12 @@ public final class BenchCommand extends BenchmarkCommand {
     }
 
     private void checkOptions() {
+        if (holderCount < 1) {
+            throw new UsageException("--holders is " + holderCount + "; expected 1 or more");
+        }
+        if (partitionCount > 1 && jobOptions.getScenario() == Scenario.LARGE_SPLIT) {
+            throw new UsageException("--scenario large-split excludes --partitions");
+        }
         if (partitionNumber < 1 || partitionNumber > partitionCount) {
             throw new UsageException("--partition is %d; expected 1 to --partitions, which is %d"
                     .formatted(partitionNumber, partitionCount));
@@ -180,6 +193,13 @@ public final class BenchCommand extends BenchmarkCommand {
                 ? clientOptions.openClient()
                 : RuthvenClient.connect(
                         ClusterConfig.load(configFile), ClientSettings.DEFAULT.withTimeout(settings.timeout()));
+        if (scenario == Scenario.LARGE_SPLIT) {
+            try (client) {
+                return new LargeSplitScenario(client, settings, holderCount, this::printMessage)
+                        .runActions()
+                        .put("machine", machine);
+            }
+        }
         LocalClusterReplicas replicas = cluster == null ? null : new LocalClusterReplicas(cluster);
         try (RuthvenTarget target = new RuthvenTarget(client, replicas, consumers);
                 MainJob job = new MainJob(
@@ -267,6 +287,7 @@ public final class BenchCommand extends BenchmarkCommand {
             case NEW_ROWS -> TrafficScenarios.runNewRowBurst(job);
             case MANY_CUTS -> TrafficScenarios.runManyCuts(job);
             case STALLED_READER -> ReaderScenarios.runStalledReaders(job, target);
+            case LARGE_SPLIT -> throw new IllegalStateException("--scenario large-split does not use the main job");
             case RESTART -> RecoveryScenarios.runRestart(job, target);
             case REBUILD -> RecoveryScenarios.runRebuild(job, target);
             case ROLLING_RESTART -> RecoveryScenarios.runRollingRestart(job, target);

@@ -23,6 +23,7 @@ public enum Scenario {
     COLLIDING_IDS,
     NEW_ROWS,
     MANY_CUTS,
+    LARGE_SPLIT,
     STALLED_READER,
     RESTART,
     REBUILD,
@@ -31,7 +32,7 @@ public enum Scenario {
     Duration getDefaultDuration() {
         return switch (this) {
             case MAIN, FULL_DAY -> Duration.ofSeconds(60);
-            case MAX_RATE, ONE_AT_A_TIME -> Duration.ofSeconds(10);
+            case MAX_RATE, ONE_AT_A_TIME, LARGE_SPLIT -> Duration.ofSeconds(10);
             default -> Duration.ofSeconds(30);
         };
     }

@@ -55,6 +55,18 @@ class BenchCommandTest {
     }
 
     @Test
+    void verifiesEveryCutAroundStagedActions() {
+        CommandResult result =
+                CommandResult.runCommand((Object[]) ("bench --json --scenario large-split --holders 10000 --replicas 1"
+                                + " --rate 2000 --gateways 2 --warm-up 0s --duration 200ms --cut-interval 50ms")
+                        .split(" "));
+
+        assertThat(result.exitStatus()).as(result.err()).isZero();
+        assertThat(result.getJson().get("verified").asBoolean()).isTrue();
+        assertThat(result.getJson().propertyNames()).contains("split", "reversal", "late_split", "expiry", "elections");
+    }
+
+    @Test
     void verifiesEachSliceOnShardServersThroughAFailover() {
         CommandResult result = CommandResult.runCommand(createArguments(
                 "--shards",

@@ -7,7 +7,6 @@ import io.ruthven.cli.testing.ClusterFixture;
 import io.ruthven.cli.testing.CommandResult;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.config.ReplicaAddress;
-import io.ruthven.protocol.command.RowReport;
 import io.ruthven.protocol.command.WatchRows;
 import java.io.IOException;
 import java.net.URI;
@@ -24,11 +23,11 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The rules that read rows, on real processes. Instrument 1 has more rows than one report holds. */
+/** The rules that read rows, on real processes. Instrument 1 has more rows than one report holds, and 3 needs a staged plan. */
 @Tag("slow")
 class ShardedRowRulesTest {
     private static final String BOOKING_COLUMNS = "trade_date,booking_id,instrument_id,reason,";
-    private static final int HOLDER_COUNT = 3 * RowReport.MAX_ROW_COUNT;
+    private static final int HOLDER_COUNT = WatchRows.MAX_INSTRUMENT_ROW_COUNT;
 
     @TempDir
     Path directory;
@@ -43,7 +42,7 @@ class ShardedRowRulesTest {
                         .withSliceCount(2))) {
             loadCsv(fixture, "instruments", "instrument_id,symbol,multiplier\n1,ES,1\n2,OPTION,1\n3,WIDE,1\n");
             loadCsv(fixture, "marks", "instrument_id,mark\n1,2\n2,2\n3,2\n", "--marks-version", "close");
-            int accountCount = WatchRows.MAX_ROW_COUNT + 1;
+            int accountCount = WatchRows.MAX_INSTRUMENT_ROW_COUNT + 1;
             loadCsv(
                     fixture,
                     "accounts",
@@ -66,9 +65,7 @@ class ShardedRowRulesTest {
             assertRejected(
                     fixture.loadCsv("fills", SampleBook.FILL_HEADER + "2026-03-02,1,more,1,2,1000000000000000000,0\n"),
                     "overflow");
-            assertRejected(
-                    fixture.loadCsv("splits", BOOKING_COLUMNS + "numerator,denominator\n2026-03-03,w,3,test,2,1\n"),
-                    "rows_on_shard_servers");
+            loadCsv(fixture, "splits", BOOKING_COLUMNS + "numerator,denominator\n2026-03-03,w,3,test,2,1\n");
             loadCsv(fixture, "splits", BOOKING_COLUMNS + "numerator,denominator\n2026-03-03,s,1,test,3,1\n");
             loadCsv(fixture, "expiries", BOOKING_COLUMNS + "settlement_price\n2026-03-03,e,2,test,0\n");
             loadCsv(fixture, "accounts", "account_id,name\n1,renamed\n");
@@ -79,6 +76,9 @@ class ShardedRowRulesTest {
             List<String> rows =
                     SampleBook.exportRows(fixture, directory).lines().toList();
             assertThat(rows).filteredOn(row -> row.contains(",1,ES,USD,15,0,")).hasSize(HOLDER_COUNT);
+            assertThat(rows)
+                    .filteredOn(row -> row.contains(",3,WIDE,USD,2,-2,"))
+                    .hasSize(accountCount - 1);
             assertThat(rows)
                     .filteredOn(row -> row.startsWith("1,2,OPTION,USD,"))
                     .allMatch(row -> row.contains("USD,0,0,"));

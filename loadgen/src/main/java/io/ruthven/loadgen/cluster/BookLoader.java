@@ -101,7 +101,7 @@ public final class BookLoader {
         return requireLoaded("opening positions", openings.finish()).lastPosition();
     }
 
-    private static LoadTotals requireLoaded(String subject, LoadTotals totals) {
+    public static LoadTotals requireLoaded(String subject, LoadTotals totals) {
         if (totals.failedRowCount() > 0) {
             throw new VerificationException(
                     "%d %s failed; the first: %s".formatted(totals.failedRowCount(), subject, totals.firstFailure()));

@@ -4,7 +4,7 @@ import org.HdrHistogram.AbstractHistogram;
 
 /** Percentiles in milliseconds, each rounded up by less than 1%. */
 public record Latency(long count, double p50, double p99, double p999, double max) {
-    static Latency fromMicros(AbstractHistogram histogram) {
+    public static Latency fromMicros(AbstractHistogram histogram) {
         return new Latency(
                 histogram.getTotalCount(),
                 histogram.getValueAtPercentile(50) / 1e3,

@@ -43,6 +43,7 @@ public sealed interface Command
                 SliceReport,
                 HeaderReport,
                 WatchCommand,
+                StagingCommand,
                 ChecksumReport {
     CommandType getType();
 

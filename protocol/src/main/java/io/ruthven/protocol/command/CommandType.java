@@ -65,6 +65,8 @@ public enum CommandType {
     RELEASE_ROWS(82, Category.INTERNAL, 4),
     RESUME_CLIENT(83, Category.INTERNAL, 4),
     ROW_REPORT(84, Category.SHARD, 4),
+    STAGE_CHANGES(114, Category.INTERNAL, 4),
+    COMMIT_ACTION(115, Category.INTERNAL, 4),
     CHECKPOINT_SLICES(76, Category.ADMINISTRATION, 4),
     FILE_REPORT(77, Category.SHARD, 4),
     HELD_REPORT(78, Category.SHARD, 4),
@@ -165,6 +167,7 @@ public enum CommandType {
                     DRAIN_SHARD -> false;
             case MARK_READ, MARK_LOOKUP -> false;
             case WATCH_ROWS, ROW_VALUES, RELEASE_ROWS, RESUME_CLIENT, ROW_REPORT -> false;
+            case STAGE_CHANGES, COMMIT_ACTION -> false;
             case GENESIS, RESET_LOG_TIME, CHECKPOINT, CHECKSUM_REPORT, RESEND -> false;
             case START_SHARDING, REGISTER_SHARD, ASSIGN_COPY, SLICE_REPORT, HEADER_REPORT -> false;
         };
@@ -244,6 +247,8 @@ public enum CommandType {
             case RELEASE_ROWS -> new ReleaseRows(reader.readVarLong());
             case RESUME_CLIENT -> new ResumeClient(reader.readLong());
             case ROW_REPORT -> RowReport.decodeBody(reader);
+            case STAGE_CHANGES -> StageChanges.decodeBody(reader);
+            case COMMIT_ACTION -> CommitAction.decodeBody(reader);
             case RESEND -> Resend.decodeBody(reader);
             case CHECKSUM_REPORT -> ChecksumReport.decodeBody(reader);
         });

@@ -23,6 +23,8 @@ public enum Feature {
     /** No result depends on when an amendment was first sent, so a rejection records no attempt. */
     STATELESS_REJECTIONS(4),
 
+    /** The leader may log the plan of a corporate action or a reversal, and no limit on rows or on a scan rejects one. */
+    STAGED_PLANS(4),
     /** Accounts and instruments have named attributes. */
     ATTRIBUTES(4);
 

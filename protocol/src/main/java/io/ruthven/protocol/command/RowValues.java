@@ -13,7 +13,7 @@ public record RowValues(long watchId, Progress progress, List<RowValue> rows, Li
         PENDING,
         /** The rules may read its scope. */
         LOADED,
-        /** It has more than {@link WatchRows#MAX_ROW_COUNT} rows, so a rule that reads them rejects its command. */
+        /** It has too many rows, which stay missing. An action on them needs a staged plan. */
         OVERSIZED
     }
 

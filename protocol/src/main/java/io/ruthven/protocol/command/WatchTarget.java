@@ -15,7 +15,9 @@ public record WatchTarget(Kind kind, long id) {
         /** Every row of this instrument. */
         INSTRUMENT,
         /** The rows of this slice for which {@link RowValue#isLarge} holds at the marker. No rule reads them. */
-        LARGE_ROWS
+        LARGE_ROWS,
+        /** Every row of this instrument, without a limit, for a staged plan. Only the leader receives them. */
+        SCANNED_INSTRUMENT
     }
 
     public WatchTarget {
@@ -34,6 +36,10 @@ public record WatchTarget(Kind kind, long id) {
         return new WatchTarget(Kind.INSTRUMENT, instrumentId);
     }
 
+    public static WatchTarget ofScannedInstrument(int instrumentId) {
+        return new WatchTarget(Kind.SCANNED_INSTRUMENT, instrumentId);
+    }
+
     public static WatchTarget ofLargeRows(int slice) {
         return new WatchTarget(Kind.LARGE_ROWS, slice);
     }
@@ -48,7 +54,7 @@ public record WatchTarget(Kind kind, long id) {
         return switch (kind) {
             case ROW -> Slices.getSlice((int) (id >>> Integer.SIZE), sliceCount) == slice;
             case ACCOUNT -> Slices.getSlice((int) id, sliceCount) == slice;
-            case INSTRUMENT -> true;
+            case INSTRUMENT, SCANNED_INSTRUMENT -> true;
             case LARGE_ROWS -> id == slice;
         };
     }

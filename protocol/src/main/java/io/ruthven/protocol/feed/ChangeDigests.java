@@ -11,7 +11,8 @@ import java.util.Arrays;
 /**
  * For each bucket, a hash of the sequence of its changes since sharding started. It covers all but the amounts, which the
  * row digest covers: so also rows of zeros, dates, scales, accounts and attributes. Each step is a bijection of the
- * previous value, so one altered change always shows. Not thread-safe.
+ * previous value, so one altered change always shows. The terms of deltas and removals are only added, so that the leader
+ * can sum those of a staged plan in advance. Not thread-safe.
  */
 public final class ChangeDigests implements ChangeSink {
     /** The check with which a bucket's sequence begins. No digest has it. */
@@ -29,11 +30,17 @@ public final class ChangeDigests implements ChangeSink {
 
     /** Returns what {@link #addTerm} takes for a delta. Any thread may compute it. */
     public static long computeDeltaTerm(long key, int tradeDate, int scales) {
-        return computeTerm(key, DELTA | (long) scales << Integer.SIZE | Integer.toUnsignedLong(tradeDate));
+        return Slices.mixBits(
+                computeTerm(key, DELTA | (long) scales << Integer.SIZE | Integer.toUnsignedLong(tradeDate)));
     }
 
+    public static long computeRemovalTerm(long key) {
+        return Slices.mixBits(computeTerm(key, REMOVAL));
+    }
+
+    /** Adds the term of a delta or a removal, or a sum of such terms. */
     public void addTerm(int bucket, long term) {
-        digests[bucket] = Slices.mixBits(digests[bucket] + term);
+        digests[bucket] += term;
     }
 
     @Override
@@ -43,18 +50,18 @@ public final class ChangeDigests implements ChangeSink {
 
     @Override
     public void removeRow(long key) {
-        addTerm(getBucket(key), computeTerm(key, REMOVAL));
+        addTerm(getBucket(key), computeRemovalTerm(key));
     }
 
     @Override
     public void clearOpening(long key, int epochDay) {
-        addTerm(getBucket(key), computeTerm(key, CLEARED_OPENING | epochDay));
+        mixTerm(getBucket(key), computeTerm(key, CLEARED_OPENING | epochDay));
     }
 
     @Override
     public void putAccount(Account account) {
         int bucket = Slices.getBucket(account.id());
-        addTerm(bucket, computeTerm(account.id(), ACCOUNT));
+        mixTerm(bucket, computeTerm(account.id(), ACCOUNT));
         addText(bucket, account.name());
         addText(bucket, account.desk());
     }
@@ -62,11 +69,11 @@ public final class ChangeDigests implements ChangeSink {
     @Override
     public void setAttributes(int accountId, Attributes changes) {
         int bucket = Slices.getBucket(accountId);
-        addTerm(bucket, computeTerm(accountId, ATTRIBUTES));
+        mixTerm(bucket, computeTerm(accountId, ATTRIBUTES));
         ByteWriter encoded = new ByteWriter();
         changes.encode(encoded);
         for (byte value : encoded.toByteArray()) {
-            addTerm(bucket, value);
+            mixTerm(bucket, value);
         }
     }
 
@@ -110,12 +117,16 @@ public final class ChangeDigests implements ChangeSink {
         long word = text.length();
         for (int index = 0; index < text.length(); index++) {
             if (index % 4 == 0) {
-                addTerm(bucket, word);
+                mixTerm(bucket, word);
                 word = 0;
             }
             word = word << Character.SIZE | text.charAt(index);
         }
-        addTerm(bucket, word);
+        mixTerm(bucket, word);
+    }
+
+    private void mixTerm(int bucket, long term) {
+        digests[bucket] = Slices.mixBits(digests[bucket] + term);
     }
 
     private static long computeTerm(long key, long fields) {

@@ -83,7 +83,7 @@ public record HistoryEntry(
         return switch (RecordKind.readTag(value)) {
             case FILL -> decodeFill(position, new ByteReader(buffer, keyOffset, keyLength + valueLength));
             case COMMAND -> decodeCommand(position, value);
-            case CHAIN, CUT_ROOT, CHANGE_CHECKS -> null;
+            case CHAIN, CUT_ROOT, CHANGE_CHECKS, STAGED_PART, STAGED_BOOKING -> null;
         };
     }
 

@@ -21,7 +21,21 @@ public enum RecordKind {
     /** A part of the root of a sharded cut, at the position of the report that confirmed it. It has no key. */
     CUT_ROOT,
     /** The check of each bucket's change digest, which precedes the record of a marker on a sharded cluster. It has no key. */
-    CHANGE_CHECKS;
+    CHANGE_CHECKS,
+    /** A piece of a staged plan, which no cursor of the history returns. It has no key. */
+    STAGED_PART,
+    /** The commit of a staged plan, which a cursor replaces with the continuations of its booking. It has no key. */
+    STAGED_BOOKING;
+
+    private static final int STAGED_PART_TAG = 5;
+    private static final int STAGED_BOOKING_TAG = 6;
+
+    /** Returns whether a value is a {@link #STAGED_PART} or a {@link #STAGED_BOOKING}. Accepts any bytes. */
+    public static boolean hasStagedTag(byte[] buffer, int offset, int length) {
+        return length > 1
+                && buffer[offset] == 0
+                && (buffer[offset + 1] == STAGED_PART_TAG || buffer[offset + 1] == STAGED_BOOKING_TAG);
+    }
 
     /** Writes the bytes with which a value of this kind starts. */
     public ByteWriter writeTag(ByteWriter value) {
@@ -31,6 +45,8 @@ public enum RecordKind {
             case CHAIN -> value.writeByte(0).writeByte(1);
             case CUT_ROOT -> value.writeByte(0).writeByte(3);
             case CHANGE_CHECKS -> value.writeByte(0).writeByte(4);
+            case STAGED_PART -> value.writeByte(0).writeByte(STAGED_PART_TAG);
+            case STAGED_BOOKING -> value.writeByte(0).writeByte(STAGED_BOOKING_TAG);
         };
     }
 
@@ -46,6 +62,8 @@ public enum RecordKind {
             case 1 -> CHAIN;
             case 3 -> CUT_ROOT;
             case 4 -> CHANGE_CHECKS;
+            case STAGED_PART_TAG -> STAGED_PART;
+            case STAGED_BOOKING_TAG -> STAGED_BOOKING;
             default -> throw new MalformedDataException("unknown history record tag " + tag);
         };
     }

@@ -51,7 +51,7 @@ public record RowChange(int accountId, int instrumentId, BigDecimal quantity, Bi
         return new RowChange(accountId, instrumentId, quantity.negate(), cash.negate());
     }
 
-    void encode(ByteWriter writer) {
+    public void encode(ByteWriter writer) {
         if (removed) {
             writer.writeByte(REMOVAL_TAG);
         }
@@ -88,7 +88,7 @@ public record RowChange(int accountId, int instrumentId, BigDecimal quantity, Bi
         }
     }
 
-    static RowChange decode(ByteReader reader) {
+    public static RowChange decode(ByteReader reader) {
         boolean removed = readRemovalTag(reader);
         return new RowChange(
                 reader.readVarInt(Integer.MAX_VALUE),

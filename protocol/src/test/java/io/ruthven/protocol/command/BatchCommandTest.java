@@ -85,17 +85,11 @@ class BatchCommandTest {
         digests.removeRow(key);
 
         long expected = 0;
-        for (long term : new long[] {
-            7 * factor + (4L << 56),
-            5,
-            0x0061_0062_0063_0064L,
-            0x65,
-            0,
-            key * factor + (1L << 56) + (9L << 40) + (2L << 32) + 0xFFFF_FFFBL,
-            key * factor + (2L << 56)
-        }) {
+        for (long term : new long[] {7 * factor + (4L << 56), 5, 0x0061_0062_0063_0064L, 0x65, 0}) {
             expected = Slices.mixBits(expected + term);
         }
+        expected += Slices.mixBits(key * factor + (1L << 56) + (9L << 40) + (2L << 32) + 0xFFFF_FFFBL);
+        expected += Slices.mixBits(key * factor + (2L << 56));
         assertThat(digests.getSliceDigest(20, Slices.BUCKET_COUNT)).isEqualTo(expected);
     }
 }

@@ -72,6 +72,15 @@ final class InstrumentIndex {
         }
     }
 
+    /** Returns the number of rows of an instrument, or {@code maxCount} if that is lower. */
+    int countRows(int instrumentId, int maxCount) {
+        int count = 0;
+        for (int index = (int) heads[findSlot(instrumentId)]; index != 0 && count < maxCount; count++) {
+            index = (int) blocks[index / BLOCK_LENGTH][index % BLOCK_LENGTH];
+        }
+        return count;
+    }
+
     int[] findAccounts(int instrumentId) {
         IntStream.Builder accountIds = IntStream.builder();
         for (int index = (int) heads[findSlot(instrumentId)]; index != 0; ) {

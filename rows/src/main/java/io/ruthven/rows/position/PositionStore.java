@@ -149,7 +149,8 @@ public final class PositionStore {
 
     /** If an existing row was opened on {@code epochDay}, makes that an ordinary trade date. */
     public void clearOpening(int accountId, int instrumentId, int epochDay) {
-        getShard(accountId).submitMarker(table -> table.clearOpening(RowKey.pack(accountId, instrumentId), epochDay));
+        getShard(accountId)
+                .submitMarker(accountId, table -> table.clearOpening(RowKey.pack(accountId, instrumentId), epochDay));
     }
 
     /** Gives every row the same last trade date, in constant time. */
@@ -161,7 +162,8 @@ public final class PositionStore {
 
     /** Returns one row, or null if it does not exist. Drains the shard on the calling thread. */
     public @Nullable Balance findBalance(int accountId, int instrumentId) {
-        return getShard(accountId).queryNow(table -> table.findBalance(RowKey.pack(accountId, instrumentId)));
+        return getShard(accountId)
+                .queryNow(accountId, table -> table.findBalance(RowKey.pack(accountId, instrumentId)));
     }
 
     /** Returns the {@link Balance#firstTradeDate} of a row, or {@link Integer#MAX_VALUE} if it does not exist. Rarely drains the shard. */
@@ -174,6 +176,22 @@ public final class PositionStore {
         for (Shard shard : shards) {
             shard.addDeltas(deltas, tradeDate, accountId -> getShard(accountId) == shard);
         }
+    }
+
+    /**
+     * Adds any number of changes in constant time. Later deltas do not wait for them, unless {@code mayRemoveRows}. The
+     * removals must be of one instrument.
+     */
+    public void addChanges(AccountChanges changes, boolean mayRemoveRows) {
+        for (Shard shard : shards) {
+            shard.addChanges(changes, accountId -> getShard(accountId) == shard, mayRemoveRows);
+        }
+    }
+
+    /** Finds out on the workers whether an instrument has more than {@code rowCount} rows, in time proportional to that. */
+    public CompletableFuture<Boolean> exceedsRowCount(int instrumentId, int rowCount) {
+        return queryShards(table -> table.getInstrumentIndex().countRows(instrumentId, rowCount + 1))
+                .thenApply(counts -> counts.stream().mapToLong(count -> count).sum() > rowCount);
     }
 
     /** Returns the rows of an instrument, as one batch in key order for each shard. Drains every shard. */
@@ -222,7 +240,7 @@ public final class PositionStore {
 
     /** Passes the rows of one account within an inclusive instrument range to {@code callback}, which owns them. */
     public void readRows(int accountId, int firstInstrumentId, int lastInstrumentId, Consumer<RowBatch> callback) {
-        getShard(accountId).submitMarker(table -> {
+        getShard(accountId).submitMarker(accountId, table -> {
             RowBatch rows = new RowBatch();
             if (isValidRange(accountId, firstInstrumentId, lastInstrumentId)) {
                 table.copyRange(

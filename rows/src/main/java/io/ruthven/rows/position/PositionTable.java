@@ -419,7 +419,7 @@ final class PositionTable {
         return getInstrumentIndex().findAccounts(instrumentId);
     }
 
-    private InstrumentIndex getInstrumentIndex() {
+    InstrumentIndex getInstrumentIndex() {
         return Objects.requireNonNull(instrumentIndex, "the table has no instrument index");
     }
 

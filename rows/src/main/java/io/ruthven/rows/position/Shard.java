@@ -1,15 +1,17 @@
 package io.ruthven.rows.position;
 
 import io.ruthven.protocol.cut.RowBatch;
+import io.ruthven.protocol.cut.RowKey;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One {@link PositionTable} behind an ordered queue. The sequencer is the only producer. Whichever thread holds the
@@ -26,11 +28,19 @@ final class Shard {
      */
     private static final int PAGE_COPY_COST = 4;
 
-    /** An action that must see exactly the first {@code deltaCount} deltas. */
-    private record Marker(long deltaCount, Consumer<PositionTable> action) {}
+    /** A worker reads this many accounts of {@link #pendingChanges} in some tens of microseconds. */
+    private static final int ACCOUNTS_PER_STEP = 1024;
+
+    private static final long HANDOVER_PAUSE_NS = 10_000;
+
+    private static final int ALL_ACCOUNTS = -1;
+    private static final int NO_ACCOUNT = 0;
+
+    /** An action that must see exactly the first {@code deltaCount} deltas, in the rows of {@code accountId}. */
+    private record Marker(long deltaCount, int accountId, Consumer<PositionTable> action) {}
 
     private final PositionTable table = new PositionTable(new InstrumentIndex());
-    private final Lock consumerLock = new ReentrantLock();
+    private final ReentrantLock consumerLock = new ReentrantLock();
     private final long[] ring;
     private final int capacity;
     private final int batchSize;
@@ -50,6 +60,9 @@ final class Shard {
     private volatile long encodedBytes;
     private volatile int pageCount;
     private volatile int freePageCount;
+
+    /** Only the consumer sets it. */
+    private volatile @Nullable PendingChanges pendingChanges;
 
     /** {@code onBatchFull} must call {@link #publishBatch}, and see to it that {@link #scheduleWorker} is called. */
     Shard(PositionSettings settings, Executor workers, Runnable onBatchFull) {
@@ -88,26 +101,45 @@ final class Shard {
         });
     }
 
+    /** Adds those of {@code changes} whose account ID passes {@code accountFilter}. Later deltas overtake them unless {@code isOrdered}. */
+    void addChanges(AccountChanges changes, IntPredicate accountFilter, boolean isOrdered) {
+        submitMarker(target -> {
+            pendingChanges = new PendingChanges(target, changes, accountFilter);
+            applyPendingChanges(isOrdered ? ALL_ACCOUNTS : NO_ACCOUNT);
+        });
+    }
+
     /** Runs {@code action} later, on the consumer, after the deltas added so far and before any later one. */
     void submitMarker(Consumer<PositionTable> action) {
+        submitMarker(ALL_ACCOUNTS, action);
+    }
+
+    /** Does the same for an action that uses only the rows of {@code accountId}. */
+    void submitMarker(int accountId, Consumer<PositionTable> action) {
         publishedCount = producedCount;
-        markers.add(new Marker(producedCount, action));
+        markers.add(new Marker(producedCount, accountId, action));
         scheduleWorker();
     }
 
     /** Queues a step of {@link PositionTable#releaseFreeSlabs}, unless the consumer is still busy with a marker. */
     void releaseFreeSlabs() {
         if (markers.isEmpty()) {
-            submitMarker(PositionTable::releaseFreeSlabs);
+            submitMarker(NO_ACCOUNT, PositionTable::releaseFreeSlabs);
         }
     }
 
     /** Drains the queue on the calling sequencer thread and evaluates {@code query}. */
     <T> T queryNow(Function<PositionTable, T> query) {
+        return queryNow(ALL_ACCOUNTS, query);
+    }
+
+    /** Does the same for a query of only the rows of {@code accountId}. */
+    <T> T queryNow(int accountId, Function<PositionTable, T> query) {
         publishedCount = producedCount;
         consumerLock.lock();
         try {
             drainQueue(producedCount);
+            applyPendingChanges(accountId);
             return query.apply(table);
         } finally {
             consumerLock.unlock();
@@ -125,6 +157,7 @@ final class Shard {
                 publishedCount = producedCount;
                 drainQueue(producedCount);
             }
+            applyPendingChanges(RowKey.getAccountId(key));
             Balance balance = table.findBalance(key);
             int firstTradeDate = balance == null ? Integer.MAX_VALUE : balance.firstTradeDate();
             for (long sequence = consumedCount; sequence < producedCount; sequence++) {
@@ -150,7 +183,9 @@ final class Shard {
         }
         try {
             return table.getPool().canAllocateQuickly(deltaCount)
-                    && queryNow(drained -> drained.copyRange(firstKey, lastKey, maxRowCount, output));
+                    && queryNow(
+                            RowKey.getAccountId(firstKey),
+                            drained -> drained.copyRange(firstKey, lastKey, maxRowCount, output));
         } finally {
             consumerLock.unlock();
         }
@@ -191,13 +226,44 @@ final class Shard {
         do {
             while (hasWork()) {
                 drainQueue(Math.min(publishedCount, consumedCount + batchSize));
+                if (pendingChanges != null) {
+                    applyPendingStep();
+                }
             }
             scheduled.set(false);
         } while (hasWork() && scheduled.compareAndSet(false, true));
     }
 
     private boolean hasWork() {
-        return consumedCount < publishedCount || !markers.isEmpty();
+        return consumedCount < publishedCount || !markers.isEmpty() || pendingChanges != null;
+    }
+
+    /** The lock is not fair, so a worker that took it for step after step would keep the sequencer out until the last. */
+    private void applyPendingStep() {
+        while (consumerLock.hasQueuedThreads()) {
+            LockSupport.parkNanos(HANDOVER_PAUSE_NS);
+        }
+        consumerLock.lock();
+        try {
+            PendingChanges pending = pendingChanges;
+            if (pending != null && pending.applyStep(ACCOUNTS_PER_STEP)) {
+                pendingChanges = null;
+            }
+            publishSizes();
+        } finally {
+            consumerLock.unlock();
+        }
+    }
+
+    /** Requires the lock. */
+    private void applyPendingChanges(int accountId) {
+        PendingChanges pending = pendingChanges;
+        if (pending != null && accountId == ALL_ACCOUNTS) {
+            pending.applyStep(Integer.MAX_VALUE);
+            pendingChanges = null;
+        } else if (pending != null) {
+            pending.applyAccount(accountId);
+        }
     }
 
     /** A marker is queued before any later delta is published, so every marker below {@code endCount} is visible. */
@@ -210,16 +276,21 @@ final class Shard {
                     marker = markers.peek()) {
                 applyDeltas(marker.deltaCount);
                 markers.remove();
+                applyPendingChanges(marker.accountId);
                 marker.action.accept(table);
             }
             applyDeltas(endCount);
-            hasOpenSnapshot = table.getPool().hasPins();
-            encodedBytes = table.getEncodedBytes();
-            pageCount = table.getPageCount();
-            freePageCount = table.getPool().getFreePageCount();
+            publishSizes();
         } finally {
             consumerLock.unlock();
         }
+    }
+
+    private void publishSizes() {
+        hasOpenSnapshot = table.getPool().hasPins();
+        encodedBytes = table.getEncodedBytes();
+        pageCount = table.getPageCount();
+        freePageCount = table.getPool().getFreePageCount();
     }
 
     private void applyDeltas(long endCount) {

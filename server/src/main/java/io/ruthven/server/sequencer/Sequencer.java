@@ -48,6 +48,7 @@ import io.ruthven.server.sequencer.query.CutLookup;
 import io.ruthven.server.sequencer.query.QueryService;
 import io.ruthven.server.sequencer.query.RowScanner;
 import io.ruthven.server.settings.ReplicaSettings;
+import io.ruthven.server.staging.StagingEnvironment;
 import io.ruthven.server.store.LoadedState;
 import io.ruthven.server.store.StateStore;
 import io.ruthven.server.store.StoreHost;
@@ -138,7 +139,9 @@ public final class Sequencer {
                 barriers,
                 proposals,
                 this::checkResources,
-                settings.cuts().maxEndOfDayPartCount());
+                settings.cuts().maxEndOfDayPartCount(),
+                new StagingEnvironment(
+                        platform, environment.loop(), settings.sequencer().maxInlineRowCount()));
         internalCommands = new InternalCommandProposer(
                 raft,
                 environment.log(),
@@ -147,6 +150,7 @@ public final class Sequencer {
                 settings.sequencer(),
                 environment.getShardTopology(),
                 new ShardMonitor(environment),
+                admission.getStager(),
                 platform);
         audit = new ChecksumAudit(raft, applier, environment.loop(), store::confirmCheckpoint);
         Executor queryWorkers = platform.startWorkerPool("query", 2);
@@ -391,6 +395,7 @@ public final class Sequencer {
     private boolean isReadingSnapshot() {
         return store.getUnwrittenCheckpointCount() > 0
                 || cuts.isRenderingLiveRows()
+                || admission.getStager().isReadingSnapshot()
                 || queries.getPendingScanCount() > 0;
     }
 

@@ -9,6 +9,7 @@ import io.ruthven.consensus.RaftSettings;
 import io.ruthven.history.HistorySettings;
 import io.ruthven.protocol.command.StartSharding;
 import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.command.WatchRows;
 import io.ruthven.rows.position.PositionSettings;
 import io.ruthven.runtime.Platform;
 import io.ruthven.server.cut.CutSettings;
@@ -57,7 +58,8 @@ public record ReplicaSettings(
                         Math.max(25 << 20, Runtime.getRuntime().maxMemory() / 32),
                         coreCount < 4,
                         StartSharding.MAX_ALLOWANCE,
-                        SECONDS.toNanos(values.takeInt("shard_timeout_s", 60, 1, 86_400))),
+                        SECONDS.toNanos(values.takeInt("shard_timeout_s", 60, 1, 86_400)),
+                        WatchRows.MAX_INSTRUMENT_ROW_COUNT),
                 parseThreads(values, coreCount, hasCpuQuota),
                 LogSettings.DEFAULT,
                 parseStore(values),
@@ -102,7 +104,8 @@ public record ReplicaSettings(
                         256 << 20,
                         true,
                         StartSharding.MAX_ALLOWANCE,
-                        SECONDS.toNanos(1)),
+                        SECONDS.toNanos(1),
+                        WatchRows.MAX_INSTRUMENT_ROW_COUNT),
                 new ThreadSettings(1, 1, 0, 0, false),
                 LogSettings.TINY,
                 store,
@@ -124,8 +127,12 @@ public record ReplicaSettings(
         return withLimits(sequencer, cuts, maxConnections, version);
     }
 
-    public ReplicaSettings withOverflowAllowance(long allowance) {
-        return withLimits(sequencer.withOverflowAllowance(allowance), cuts, maxConnections, maxStateMachineVersion);
+    public ReplicaSettings withRowLimits(long overflowAllowance, int maxInlineRowCount) {
+        return withLimits(
+                sequencer.withRowLimits(overflowAllowance, maxInlineRowCount),
+                cuts,
+                maxConnections,
+                maxStateMachineVersion);
     }
 
     public ReplicaSettings withCuts(CutSettings cutSettings) {

@@ -13,6 +13,7 @@ package io.ruthven.server.settings;
  * @param hasFewCores whether CPU contention extends the election timeout; with more cores, peak load alone causes it
  * @param overflowAllowance the {@link StartSharding#allowance} of a new sharded cluster; only simulations lower it
  * @param shardTimeoutNs the silence after which the leader replaces the copies of a shard server
+ * @param maxInlineRowCount the rows above which an action is staged; only simulations lower it
  */
 public record SequencerSettings(
         long pipelineIntervalNs,
@@ -23,8 +24,9 @@ public record SequencerSettings(
         long maxPreparedBytes,
         boolean hasFewCores,
         long overflowAllowance,
-        long shardTimeoutNs) {
-    SequencerSettings withOverflowAllowance(long allowance) {
+        long shardTimeoutNs,
+        int maxInlineRowCount) {
+    SequencerSettings withRowLimits(long allowance, int inlineRowCount) {
         return new SequencerSettings(
                 pipelineIntervalNs,
                 checkpointCommandCount,
@@ -34,6 +36,7 @@ public record SequencerSettings(
                 maxPreparedBytes,
                 hasFewCores,
                 allowance,
-                shardTimeoutNs);
+                shardTimeoutNs,
+                inlineRowCount);
     }
 }

@@ -19,11 +19,12 @@ import java.util.stream.IntStream;
 
 /** The reports on one watch. Equal parts from two different shard servers confirm each other. */
 final class ReportCollector {
-    private static final int REQUIRED_SERVER_COUNT = 2;
+    static final int REQUIRED_SERVER_COUNT = 2;
 
     private record PartKey(int slice, int partIndex) {}
 
     private final long watchId;
+    private final int maxRowCount;
     private final long[] sliceDigests;
     private final BitSet incompleteSlices = new BitSet();
     private final int[] confirmedPartCounts;
@@ -35,7 +36,8 @@ final class ReportCollector {
     private int rowCount;
 
     /** {@code sliceDigests} are the leader's own, because two copies may follow the same faulty source of the feed. */
-    ReportCollector(long watchId, WatchRows scope, long[] sliceDigests) {
+    ReportCollector(long watchId, WatchRows scope, int maxRowCount, long[] sliceDigests) {
+        this.maxRowCount = maxRowCount;
         int sliceCount = sliceDigests.length;
         this.watchId = watchId;
         this.sliceDigests = sliceDigests;
@@ -45,22 +47,26 @@ final class ReportCollector {
                 .forEach(incompleteSlices::set);
     }
 
-    /** Ignores the parts of slices that {@code map} does not assign to the sender, and those with another digest. */
+    /** Returns false for a part of a slice that {@code map} does not assign to the sender, or with another digest. */
+    static boolean isTrusted(Part part, int shardId, long[] sliceDigests, SliceMap map) {
+        return part.slice() < sliceDigests.length
+                && part.sliceDigest() == sliceDigests[part.slice()]
+                && map.getShardIds(part.slice()).contains(shardId);
+    }
+
     void addReport(RowReport report, SliceMap map) {
         if (report.isOversized()) {
             oversizedShardIds.set(report.shardId());
         }
         for (Part part : report.parts()) {
-            if (incompleteSlices.get(part.slice())
-                    && part.sliceDigest() == sliceDigests[part.slice()]
-                    && map.getShardIds(part.slice()).contains(report.shardId())) {
+            if (incompleteSlices.get(part.slice()) && isTrusted(part, report.shardId(), sliceDigests, map)) {
                 addPart(report.shardId(), part);
             }
         }
     }
 
     Progress getProgress() {
-        if (rowCount > WatchRows.MAX_ROW_COUNT || oversizedShardIds.cardinality() >= REQUIRED_SERVER_COUNT) {
+        if (rowCount > maxRowCount || oversizedShardIds.cardinality() >= REQUIRED_SERVER_COUNT) {
             return Progress.OVERSIZED;
         }
         return incompleteSlices.isEmpty() ? Progress.LOADED : Progress.PENDING;

@@ -41,6 +41,11 @@ public final class RowLease {
         return unwatchedTargets.isEmpty() && !hasWatch(Progress.PENDING);
     }
 
+    /** Requires {@link #isReady}. */
+    public boolean isOversized() {
+        return hasWatch(Progress.OVERSIZED);
+    }
+
     /** Keeps the targets, for which {@link WatchCoordinator#requestRows} would start new watches. */
     public void releaseWatches() {
         List.copyOf(watches).forEach(coordinator::releaseWatch);

@@ -7,6 +7,7 @@ import io.ruthven.protocol.command.RegisterShard;
 import io.ruthven.protocol.command.ReleaseRows;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.RowReport;
+import io.ruthven.protocol.command.RowValue;
 import io.ruthven.protocol.command.RowValues.Progress;
 import io.ruthven.protocol.command.WatchRows;
 import io.ruthven.protocol.command.WatchTarget;
@@ -21,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +40,7 @@ public final class WatchCoordinator {
 
     private final ReplicatedLog raft;
     private final Applier applier;
+    private final int maxInstrumentRowCount;
     private final WatchTimeout timeout = new WatchTimeout();
     /** The watches whose commands have not applied, in log order. */
     private final List<OwnWatch> proposedWatches = new ArrayList<>();
@@ -47,13 +51,16 @@ public final class WatchCoordinator {
     /** The state and the term to which the watches belong. */
     private @Nullable StateMachine state;
 
+    private @Nullable InstrumentScan scan;
     private long term;
     private long lastAdoptedId;
     private long reservedRowCount;
     private long nowNs;
     private long lastCheckNs;
 
-    public WatchCoordinator(ReplicatedLog raft, Applier applier) {
+    /** A watch of an instrument with more than {@code maxInstrumentRowCount} rows is oversized. */
+    public WatchCoordinator(ReplicatedLog raft, Applier applier, int maxInstrumentRowCount) {
+        this.maxInstrumentRowCount = maxInstrumentRowCount;
         this.raft = raft;
         this.applier = applier;
     }
@@ -83,6 +90,27 @@ public final class WatchCoordinator {
         return true;
     }
 
+    /**
+     * Replaces the current scan. {@code consumer} receives each confirmed part, and no report should be accepted while
+     * {@code isBacklogged}.
+     */
+    public InstrumentScan startScan(
+            List<Integer> instrumentIds, Consumer<List<RowValue>> consumer, BooleanSupplier isBacklogged) {
+        scan = new InstrumentScan(instrumentIds, consumer, isBacklogged, nowNs);
+        unproposedCommands.add(scan.scope);
+        return scan;
+    }
+
+    /** Works in every role. */
+    public void cancelScan() {
+        scan = null;
+    }
+
+    /** Returns false while {@code report} should wait for the consumer of its scan. */
+    public boolean hasCapacityFor(RowReport report) {
+        return scan == null || scan.getPosition() != report.watchId() || !scan.isBacklogged.getAsBoolean();
+    }
+
     public RowLease createLease() {
         return new RowLease(this);
     }
@@ -104,7 +132,7 @@ public final class WatchCoordinator {
             if (target.isSingleValue()) {
                 singleValues.add(target);
             } else {
-                startWatch(lease, List.of(target), WatchRows.MAX_ROW_COUNT);
+                startWatch(lease, List.of(target), new WatchRows(List.of(target)).getMaxRowCount());
             }
         }
         for (int start = 0; start < singleValues.size(); start += WatchRows.MAX_TARGET_COUNT) {
@@ -114,7 +142,7 @@ public final class WatchCoordinator {
         lease.unwatchedTargets.clear();
     }
 
-    /** Proposes the values that {@code report} completes, and returns its result. */
+    /** Proposes the values that {@code report} completes, and returns its result: a duplicate if its watch has ended. */
     public Result acceptReport(RowReport report) {
         if (report.watchId() > applier.getState().getPosition()) {
             return Result.ofRejected(Reason.POSITION_IN_FUTURE);
@@ -124,10 +152,15 @@ public final class WatchCoordinator {
         if (registration == null || !registration.incarnation().equals(report.incarnation())) {
             return Result.ofRejected(Reason.STALE_INCARNATION);
         }
+        if (scan != null && scan.getPosition() == report.watchId() && !scan.isComplete()) {
+            scan.addReport(report, applier.getState().getSliceMap(), nowNs);
+            return Result.ofApplied(report.watchId());
+        }
         OwnWatch watch = watchesById.get(report.watchId());
         ReportCollector collector = watch == null ? null : watch.collector;
         if (watch == null) {
             timeout.recordLateReport(report.watchId(), nowNs);
+            return Result.ofDuplicate(report.watchId());
         } else if (collector != null) {
             collector.addReport(report, applier.getState().getSliceMap());
             watch.progress = collector.getProgress();
@@ -188,13 +221,23 @@ public final class WatchCoordinator {
                     .findFirst()
                     .orElse(null);
             long[] sliceDigests = applier.getState().getWatches().findSliceDigests(applied.getId());
+            if (scan != null
+                    && scan.getPosition() == 0
+                    && sliceDigests != null
+                    && scan.scope.targets().equals(applied.getTargets())) {
+                // A scan needs only the marker.
+                scan.setMarker(applied.getId(), sliceDigests);
+            }
             if (watch == null || sliceDigests == null) {
                 unproposedCommands.add(new ReleaseRows(applied.getId()));
                 continue;
             }
             proposedWatches.remove(watch);
             watch.id = applied.getId();
-            watch.collector = new ReportCollector(watch.id, watch.scope, sliceDigests);
+            int maxRowCount = watch.scope.hasTarget(WatchTarget.Kind.INSTRUMENT)
+                    ? maxInstrumentRowCount
+                    : WatchRows.MAX_ROW_COUNT;
+            watch.collector = new ReportCollector(watch.id, watch.scope, maxRowCount, sliceDigests);
             watchesById.put(watch.id, watch);
         }
         lastAdoptedId = applier.getState().getPosition();

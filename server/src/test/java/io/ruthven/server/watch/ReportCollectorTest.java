@@ -19,8 +19,8 @@ import org.junit.jupiter.api.Test;
 class ReportCollectorTest {
     private static final SliceMap MAP = new SliceMap(List.of(List.of(4, 5, 6), List.of(5, 6, 7)));
 
-    private final ReportCollector collector =
-            new ReportCollector(9, new WatchRows(List.of(WatchTarget.ofInstrument(1))), new long[] {70, 71});
+    private final ReportCollector collector = new ReportCollector(
+            9, new WatchRows(List.of(WatchTarget.ofInstrument(1))), WatchRows.MAX_ROW_COUNT, new long[] {70, 71});
 
     @Test
     void everyPartNeedsEqualValuesFromTwoAssignedServers() {

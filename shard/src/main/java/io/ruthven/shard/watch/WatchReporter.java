@@ -2,8 +2,9 @@ package io.ruthven.shard.watch;
 
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.command.Reason;
-import io.ruthven.protocol.command.RowReport;
+import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.command.WatchRows;
+import io.ruthven.protocol.command.WatchTarget;
 import io.ruthven.protocol.feed.FeedEvent;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.rows.slice.Slice;
@@ -11,6 +12,7 @@ import io.ruthven.shard.extension.EventTask;
 import io.ruthven.shard.extension.ShardContext;
 import io.ruthven.shard.extension.ShardExtension;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers each {@link WatchRows} of the feed with the values that this server's copies have there. */
@@ -35,6 +37,9 @@ public final class WatchReporter implements ShardExtension {
                 || watermark.position() <= context.getRegistration().observedPosition()) {
             return null;
         }
+        if (scope.hasTarget(WatchTarget.Kind.SCANNED_INSTRUMENT)) {
+            return new ScanReporter(context, getScanWorkers(), watermark.position(), scope);
+        }
         WatchValues values = new WatchValues(scope, context.getSliceCount());
         return new EventTask() {
             @Override
@@ -57,18 +62,25 @@ public final class WatchReporter implements ShardExtension {
     }
 
     private void sendReports(long watchId, WatchValues values) {
-        values.createReports(watchId, context.getRegistration()).forEach(report -> sendReport(report, 0));
+        values.createReports(watchId, context.getRegistration())
+                .forEach(report -> sendReport(context.getClient(), report.toBytes(), 0, isNeeded -> {}));
     }
 
-    /** The leader replaces a watch whose reports are lost, so a full client drops one. */
-    private void sendReport(RowReport report, int retryCount) {
-        RuthvenClient client = context.getClient();
-        byte[] bytes = report.toBytes();
-        var unused = client.trySubmit(bytes, 0, bytes.length, 0, (token, status, reason, position) -> {
+    /**
+     * The leader replaces a watch whose reports are lost, so a full client drops one. {@code onResult} learns on the client's
+     * loop whether further reports on that watch are of use.
+     */
+    static void sendReport(RuthvenClient client, byte[] report, int retryCount, Consumer<Boolean> onResult) {
+        boolean isSubmitted = client.trySubmit(report, 0, report.length, 0, (token, status, reason, position) -> {
             if (reason == Reason.POSITION_IN_FUTURE && retryCount < MAX_RETRY_COUNT) {
-                client.getLoop().schedule(RETRY_DELAY_NS, () -> sendReport(report, retryCount + 1));
+                client.getLoop().schedule(RETRY_DELAY_NS, () -> sendReport(client, report, retryCount + 1, onResult));
+            } else {
+                onResult.accept(status == Status.APPLIED);
             }
         });
+        if (!isSubmitted) {
+            onResult.accept(false);
+        }
     }
 
     private Executor getScanWorkers() {

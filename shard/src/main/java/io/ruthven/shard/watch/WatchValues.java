@@ -34,26 +34,20 @@ final class WatchValues {
         SliceSnapshot snapshot;
 
         void addRow(long key, Balance row) {
-            rows.put(
-                    key,
-                    new RowValue(
-                            key,
-                            row.quantity(),
-                            row.cashHigh(),
-                            row.cashLow(),
-                            row.firstTradeDate(),
-                            row.lastTradeDate()));
+            rows.put(key, row.toRowValue(key));
         }
     }
 
     private final WatchRows scope;
     private final int sliceCount;
+    private final int maxRowCount;
     private final Map<Integer, SliceValues> valuesBySlice = new ConcurrentSkipListMap<>();
     private int scannedRowCount;
 
     WatchValues(WatchRows scope, int sliceCount) {
         this.scope = scope;
         this.sliceCount = sliceCount;
+        maxRowCount = scope.getMaxRowCount();
     }
 
     /** Runs on the row thread of {@code slice}, when {@code copy} is at the marker. */
@@ -111,7 +105,7 @@ final class WatchValues {
     }
 
     private boolean isOversized() {
-        return scannedRowCount > WatchRows.MAX_ROW_COUNT;
+        return scannedRowCount > maxRowCount;
     }
 
     private static void readTarget(WatchTarget target, Slice copy, SliceValues values) {
@@ -122,6 +116,7 @@ final class WatchValues {
                 Optional.ofNullable(copy.findAccount((int) target.id()))
                         .ifPresent(entry -> values.accounts.put(entry.getId(), entry.account()));
             case INSTRUMENT, LARGE_ROWS -> values.scannedTargets.add(target);
+            case SCANNED_INSTRUMENT -> throw new IllegalArgumentException(target + " belongs to a ScanReporter");
         }
     }
 

@@ -7,7 +7,9 @@ import io.ruthven.consensus.RaftRole;
 import io.ruthven.consensus.RaftStatus;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CommitAction;
 import io.ruthven.protocol.command.RowValues;
+import io.ruthven.protocol.command.StageChanges;
 import io.ruthven.protocol.command.WatchRows;
 import io.ruthven.protocol.command.WatchTarget;
 import io.ruthven.server.sequencer.apply.EntryPayload;
@@ -127,6 +129,11 @@ final class LogChecker {
             model.applyCommand(command);
             if (command instanceof RowValues) {
                 trace.countEvent(ShardCounter.WATCH_LOADED);
+            } else if (command instanceof StageChanges) {
+                trace.countEvent(Counter.STAGED_PART_LOGGED);
+            } else if (command instanceof CommitAction) {
+                trace.countEvent(
+                        model.isSharded() ? ShardCounter.STAGED_PLAN_COMMITTED : Counter.STAGED_PLAN_COMMITTED);
             } else if (command instanceof WatchRows watch
                     && watch.targets().get(0).kind() == WatchTarget.Kind.LARGE_ROWS) {
                 trace.countEvent(ShardCounter.ALLOWANCE_RENEWAL_STARTED);

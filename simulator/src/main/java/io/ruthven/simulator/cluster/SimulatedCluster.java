@@ -13,6 +13,7 @@ import io.ruthven.history.HistorySettings;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.StartSharding;
+import io.ruthven.protocol.command.WatchRows;
 import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.handshake.Token;
 import io.ruthven.server.security.Principal;
@@ -73,6 +74,7 @@ public final class SimulatedCluster {
     private @Nullable SimulatedArchive archive;
     private HistorySettings historySettings = HistorySettings.TINY;
     private long overflowAllowance = StartSharding.MAX_ALLOWANCE;
+    private int maxInlineRowCount = WatchRows.MAX_INSTRUMENT_ROW_COUNT;
     private int clientCount;
     private boolean bootstrapped;
 
@@ -135,6 +137,12 @@ public final class SimulatedCluster {
     /** Takes effect only before {@link #bootstrap}. */
     public void restartWithOverflowAllowance(long allowance) {
         overflowAllowance = allowance;
+        replicas.forEach(SimulatedReplica::restart);
+    }
+
+    /** Makes leaders stage the actions on more than {@code rowCount} rows. */
+    public void restartWithMaxInlineRowCount(int rowCount) {
+        maxInlineRowCount = rowCount;
         replicas.forEach(SimulatedReplica::restart);
     }
 
@@ -336,6 +344,6 @@ public final class SimulatedCluster {
                         archive == null ? StoreSettings.TINY : StoreSettings.TINY.withArchive(archive),
                         historySettings,
                         isSharded() && getRandom().nextInt(4) > 0 ? FeedLimits.TINY : FeedLimits.DEFAULT)
-                .withOverflowAllowance(overflowAllowance);
+                .withRowLimits(overflowAllowance, maxInlineRowCount);
     }
 }

@@ -22,6 +22,7 @@ import io.ruthven.protocol.history.EncodedChanges;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.rows.position.PositionStore;
 import io.ruthven.state.booking.action.ActionRules;
+import io.ruthven.state.booking.action.StagingRules;
 import io.ruthven.state.booking.context.BookingContext;
 import io.ruthven.state.booking.context.FillAttribution;
 import io.ruthven.state.booking.context.HistoryRecorder;
@@ -36,6 +37,7 @@ import io.ruthven.state.booking.context.SourceCounters;
 import io.ruthven.state.booking.fastpath.AmendmentFastPath;
 import io.ruthven.state.booking.fastpath.FillFastPath;
 import io.ruthven.state.booking.fastpath.OpeningFastPath;
+import io.ruthven.state.booking.staging.PlanFactory;
 import io.ruthven.state.booking.trade.AliasRules;
 import io.ruthven.state.booking.trade.AttemptOrder;
 import io.ruthven.state.booking.trade.ChainPreloader;
@@ -201,6 +203,14 @@ public final class Ledger {
      */
     public CompletableFuture<Void> planAhead(BackOfficeBooking booking, Executor workers) {
         return actions.planAhead(booking, workers);
+    }
+
+    public StagingRules getStaging() {
+        return actions.getStaging();
+    }
+
+    public PlanFactory createPlanFactory() {
+        return new PlanFactory(context, actions);
     }
 
     /** Derives the state that version 1 did not keep. Its rows count as changed on the latest date with a booking. */

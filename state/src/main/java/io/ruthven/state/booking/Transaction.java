@@ -23,8 +23,8 @@ import io.ruthven.protocol.command.Transfer;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.state.booking.action.ActionRules;
-import io.ruthven.state.booking.action.BulkChanges;
 import io.ruthven.state.booking.action.CorporateActionPlan;
+import io.ruthven.state.booking.action.PlannedChanges;
 import io.ruthven.state.booking.context.BookingContext;
 import io.ruthven.state.booking.context.Delta;
 import io.ruthven.state.booking.context.OpeningBatchRows;
@@ -52,7 +52,7 @@ final class Transaction implements Booking.Visitor {
     private final List<Runnable> commitActions = new ArrayList<>();
 
     /** Present if the only booking is a corporate action or its reversal. */
-    private @Nullable BulkChanges bulkChanges;
+    private @Nullable PlannedChanges bulkChanges;
 
     private Transaction(BookingContext context, ActionRules actions, AttemptOrder attempts) {
         this.context = context;

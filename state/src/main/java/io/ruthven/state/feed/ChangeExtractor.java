@@ -27,6 +27,7 @@ import io.ruthven.protocol.number.Decimals;
 import io.ruthven.protocol.slice.Slices;
 import io.ruthven.rows.position.RowDates;
 import io.ruthven.state.history.HistoryRecord;
+import io.ruthven.state.history.StagedCursor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -137,23 +138,32 @@ public final class ChangeExtractor {
         requireVersion4(value.hasRemaining(), record);
         ChangeDates dates = ChangeDates.decode(value);
         for (int index = 0; index < changeCount; index++) {
-            int scales = value.readUnsignedShort();
-            boolean isRemoval = RowChange.readRemovalTag(changes);
-            long key = RowKey.pack(changes.readVarInt(Integer.MAX_VALUE), changes.readVarInt(Integer.MAX_VALUE));
-            int quantityExponent = ChangeSink.getQuantityScale(scales) - changes.readUnsignedByte();
-            long quantity = changes.readSignedVarLong() * Decimals.getPowerOfTen(quantityExponent);
-            readCash(ChangeSink.getCashScale(scales));
-            if (isRemoval) {
-                sink.removeRow(key);
-                continue;
-            }
-            sink.addDelta(key, dates.tradeDate(), scales, quantity, cashHigh, cashLow);
-            if (dates.firstEpochDay() != ChangeDates.NO_DAY) {
-                sink.addDelta(key, dates.firstEpochDay(), scales, 0, 0, 0);
-            }
-            if (dates.clearedEpochDay() != ChangeDates.NO_DAY) {
-                sink.clearOpening(key, dates.clearedEpochDay());
-            }
+            extractChange(value.readUnsignedShort(), dates, sink);
+        }
+    }
+
+    /** Passes the current change of {@code cursor} to {@code sink}. */
+    public void extractChange(StagedCursor cursor, ChangeDates dates, ChangeSink sink) {
+        changes.wrap(cursor.getArray(), cursor.getChangeOffset(), cursor.getChangeLength());
+        extractChange(cursor.getScales(), dates, sink);
+    }
+
+    private void extractChange(int scales, ChangeDates dates, ChangeSink sink) {
+        boolean isRemoval = RowChange.readRemovalTag(changes);
+        long key = RowKey.pack(changes.readVarInt(Integer.MAX_VALUE), changes.readVarInt(Integer.MAX_VALUE));
+        int quantityExponent = ChangeSink.getQuantityScale(scales) - changes.readUnsignedByte();
+        long quantity = changes.readSignedVarLong() * Decimals.getPowerOfTen(quantityExponent);
+        readCash(ChangeSink.getCashScale(scales));
+        if (isRemoval) {
+            sink.removeRow(key);
+            return;
+        }
+        sink.addDelta(key, dates.tradeDate(), scales, quantity, cashHigh, cashLow);
+        if (dates.firstEpochDay() != ChangeDates.NO_DAY) {
+            sink.addDelta(key, dates.firstEpochDay(), scales, 0, 0, 0);
+        }
+        if (dates.clearedEpochDay() != ChangeDates.NO_DAY) {
+            sink.clearOpening(key, dates.clearedEpochDay());
         }
     }
 

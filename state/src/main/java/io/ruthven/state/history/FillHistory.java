@@ -82,16 +82,22 @@ public interface FillHistory extends KeyFilter {
 
     /**
      * Returns the records from {@code firstPosition} to {@code lastPosition} inclusive, all of which the owner must have
-     * appended. The cursor reads from disk, so it belongs on a worker thread.
+     * appended. The cursor reads from disk, so it belongs on a worker thread. It presents a staged plan as the records of an
+     * inline one; see {@link Expansions}.
      */
     HistoryCursor openCursor(long firstPosition, long lastPosition);
 
     /**
-     * Divides the records of {@link #openCursor}, in order, among cursors of bounded size. Different threads may read
+     * Divides the records of {@link #openCursor}, in order, among cursors of bounded size, apart from staged plans. Different threads may read
      * these at once, and they do not pause between disk reads. Blocks for a few reads.
      */
     default List<HistoryCursor> openParallelCursors(long firstPosition, long lastPosition) {
         return List.of(openCursor(firstPosition, lastPosition));
+    }
+
+    /** Does the same, but may omit the continuations of a staged plan that has no change of {@code instrumentId}. */
+    default List<HistoryCursor> openParallelCursors(long firstPosition, long lastPosition, int instrumentId) {
+        return openParallelCursors(firstPosition, lastPosition);
     }
 
     /** Runs {@code read}, which may open cursors, on a thread that may wait for the disk. It must not throw. */
@@ -112,7 +118,11 @@ public interface FillHistory extends KeyFilter {
     /** Passes the records of {@link #openParallelCursors} to {@code consumer}, in order and on the calling thread. */
     static void scanRecords(
             FillHistory history, long firstPosition, long lastPosition, Consumer<HistoryRecord> consumer) {
-        for (HistoryCursor cursor : history.openParallelCursors(firstPosition, lastPosition)) {
+        scanCursors(history.openParallelCursors(firstPosition, lastPosition), consumer);
+    }
+
+    static void scanCursors(List<HistoryCursor> cursors, Consumer<HistoryRecord> consumer) {
+        for (HistoryCursor cursor : cursors) {
             for (HistoryRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
                 consumer.accept(record);
             }

@@ -20,6 +20,7 @@ public final class InMemoryFillHistory implements FillHistory {
     private final List<HistoryRecord> records = new ArrayList<>();
     private final Map<ByteBuffer, HistoryRecord> recordsByKey = new ConcurrentHashMap<>();
     private final Set<Long> hashes = ConcurrentHashMap.newKeySet();
+    private final Expansions expansions = new Expansions((first, last) -> List.of(openStoredCursor(first, last)));
     private volatile long seed;
     private long minNextPosition;
     private int firstOpenDate = Integer.MIN_VALUE;
@@ -138,7 +139,16 @@ public final class InMemoryFillHistory implements FillHistory {
     }
 
     @Override
-    public synchronized HistoryCursor openCursor(long firstPosition, long lastPosition) {
+    public HistoryCursor openCursor(long firstPosition, long lastPosition) {
+        return expansions.expandCursor(openStoredCursor(firstPosition, lastPosition), 0);
+    }
+
+    @Override
+    public List<HistoryCursor> openParallelCursors(long firstPosition, long lastPosition, int instrumentId) {
+        return List.of(expansions.expandCursor(openStoredCursor(firstPosition, lastPosition), instrumentId));
+    }
+
+    private synchronized HistoryCursor openStoredCursor(long firstPosition, long lastPosition) {
         Iterator<HistoryRecord> range = records.stream()
                 .filter(record -> record.getPosition() >= firstPosition && record.getPosition() <= lastPosition)
                 .toList()

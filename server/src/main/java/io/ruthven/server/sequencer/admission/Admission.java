@@ -8,6 +8,8 @@ import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.runtime.Clock;
 import io.ruthven.server.sequencer.apply.Applier;
 import io.ruthven.server.sequencer.apply.ReadBarriers;
+import io.ruthven.server.staging.ActionStager;
+import io.ruthven.server.staging.StagingEnvironment;
 import io.ruthven.server.watch.WatchCoordinator;
 import io.ruthven.state.StateMachine;
 import java.util.ArrayDeque;
@@ -50,6 +52,8 @@ public final class Admission {
     private final Deferrals deferrals;
     private final WatchCoordinator watches;
     private final RowPrefetcher prefetcher;
+    private final ActionStager stager;
+    private final ActionGate actionGate;
     private final CutBatcher cutBatcher = new CutBatcher();
     private final Function<SubmittedBatch, @Nullable Failure> resourceCheck;
     private final int maxEndOfDayPartCount;
@@ -70,7 +74,8 @@ public final class Admission {
             ReadBarriers barriers,
             Proposals proposals,
             Function<SubmittedBatch, @Nullable Failure> resourceCheck,
-            int maxEndOfDayPartCount) {
+            int maxEndOfDayPartCount,
+            StagingEnvironment staging) {
         this.maxEndOfDayPartCount = maxEndOfDayPartCount;
         this.raft = raft;
         this.applier = applier;
@@ -79,7 +84,9 @@ public final class Admission {
         this.fence = new AttemptFence(raft, proposals);
         this.resourceCheck = resourceCheck;
         deferrals = proposals.getDeferrals();
-        watches = new WatchCoordinator(raft, applier);
+        watches = new WatchCoordinator(raft, applier, staging.maxInlineRowCount());
+        stager = new ActionStager(staging, raft, applier, watches);
+        actionGate = new ActionGate(staging, applier, proposals, watches, stager);
         prefetcher = new RowPrefetcher(applier, watches);
     }
 
@@ -95,6 +102,10 @@ public final class Admission {
                 toSequencer);
         codecs.add(codec);
         return codec;
+    }
+
+    public ActionStager getStager() {
+        return stager;
     }
 
     public long getSubmissionCount() {
@@ -116,6 +127,7 @@ public final class Admission {
         updateResolvers();
         this.nowNs = nowNs;
         leadsShardedCluster = watches.poll(nowNs);
+        stager.poll(nowNs);
         proposals.setLogsDependencies(leadsShardedCluster);
         hasStartedCheck = leadsShardedCluster && deferrals.resumeClients(applier, nowNs, activeQueues::add);
         hasCapacityForData = !activeQueues.isEmpty() && applier.hasCapacityForData();
@@ -229,6 +241,11 @@ public final class Admission {
             batch.failSubmission(new Failure(ErrorCode.UNAVAILABLE, "the leader cannot read the history of a retry"));
             return true;
         }
+        ActionGate.Decision decision = actionGate.checkBatch(queue, batch);
+        hasStartedCheck |= decision == ActionGate.Decision.POLL_AGAIN;
+        if (!decision.admitsBatch()) {
+            return false;
+        }
         queue.addUsedBytes(proposals.getOpenEntryNumber(), Math.max(batch.length, 1));
         lastSubmitterBytes = batch.length + (queue == lastSubmitter ? lastSubmitterBytes : 0);
         lastSubmitter = queue;
@@ -239,12 +256,14 @@ public final class Admission {
         if (queue.earlyResults.hasDiscardedResult()) {
             applier.preloadRetries(batch.commands);
         }
+        if (decision == ActionGate.Decision.PROPOSE_NOW && proposals.hasOpenEntry()) {
+            proposals.proposeOpenEntry();
+        }
         return true;
     }
 
     private boolean checkRows(SubmissionQueue queue, SubmittedBatch batch) {
-        prefetcher.consumeReports(batch);
-        if (!prefetcher.checkRows(queue, batch, nowNs)) {
+        if (!prefetcher.tryConsumeReports(batch) || !prefetcher.checkRows(queue, batch, nowNs)) {
             queue.recordHold();
             return false;
         }

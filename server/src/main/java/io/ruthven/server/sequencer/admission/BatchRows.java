@@ -16,6 +16,8 @@ final class BatchRows {
     /** What a deferred command has lacked, until {@link RowPrefetcher} adds that to the lease. */
     List<WatchTarget> missingTargets = List.of();
 
+    ActionGate.@Nullable Probe probe;
+
     boolean isPredicted;
     /** Whether the batch has waited for its lease at the head of its queue, and since when. */
     boolean isHeld;
@@ -73,6 +75,7 @@ final class BatchRows {
     void clear() {
         missingTargets = List.of();
         isPredicted = false;
+        probe = null;
         isHeld = false;
         isSkipped = false;
         decidedCount = 0;

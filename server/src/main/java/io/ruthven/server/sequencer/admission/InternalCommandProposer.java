@@ -15,6 +15,7 @@ import io.ruthven.server.sequencer.apply.Applier;
 import io.ruthven.server.sequencer.apply.EntryPayload;
 import io.ruthven.server.sequencer.placement.ShardMonitor;
 import io.ruthven.server.settings.SequencerSettings;
+import io.ruthven.server.staging.ActionStager;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.catalog.ShardCatalog;
 import io.ruthven.storage.log.SegmentedLog;
@@ -36,6 +37,7 @@ public final class InternalCommandProposer {
     private final CheckpointSchedule schedule;
     private final SliceCheckpointSchedule sliceSchedule;
     private final ShardMonitor shardMonitor;
+    private final ActionStager stager;
     private final ShardTopology topology;
     private final long overflowAllowance;
     private final Clock clock;
@@ -54,7 +56,9 @@ public final class InternalCommandProposer {
             SequencerSettings settings,
             ShardTopology topology,
             ShardMonitor shardMonitor,
+            ActionStager stager,
             Platform platform) {
+        this.stager = stager;
         this.shardMonitor = shardMonitor;
         this.topology = topology;
         overflowAllowance = settings.overflowAllowance();
@@ -99,13 +103,17 @@ public final class InternalCommandProposer {
                 ? null
                 : sliceSchedule.pollCommand(
                         shards.getDurability(), applier.getWatermark().position(), clock.getMonotonicNs());
+        boolean allowsCheckpoint = !stager.isPostponingCheckpoints();
         if (!applier.isReadyToLead() || commonVersion > applier.getState().getVersion()) {
             proposeGenesis(commonVersion);
-        } else if (sliceCheckpoint != null && !schedule.isWriting()) {
+        } else if (allowsCheckpoint && sliceCheckpoint != null && !schedule.isWriting()) {
             proposeCommands(sliceCheckpoint);
-        } else if (schedule.isDue(
-                        applier.getWatermark().position(), log.getBytesAfter(checkpointIndex), clock.getMonotonicNs())
-                || (!schedule.isWriting() && applier.getState().isCheckpointDue())) {
+        } else if (allowsCheckpoint
+                && (schedule.isDue(
+                                applier.getWatermark().position(),
+                                log.getBytesAfter(checkpointIndex),
+                                clock.getMonotonicNs())
+                        || (!schedule.isWriting() && applier.getState().isCheckpointDue()))) {
             proposeCommands(new Checkpoint());
         } else if (applier.getState().getVersion() >= CommandType.RESEND.getMinVersion()
                 && proposals.getResends().hasUnpolledResends()

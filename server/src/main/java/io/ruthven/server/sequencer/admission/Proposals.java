@@ -85,6 +85,10 @@ public final class Proposals implements ProposedEntries {
         return openEntryNumber;
     }
 
+    boolean hasOpenEntry() {
+        return !open.batches.isEmpty();
+    }
+
     public ResendTracker getResends() {
         return resends;
     }
@@ -331,7 +335,7 @@ public final class Proposals implements ProposedEntries {
         return nowNs - lastNs >= computeIntervalNs(pipelineIntervalNs, lastNs - outstanding.getFirst().proposedNs);
     }
 
-    private void proposeOpenEntry() {
+    void proposeOpenEntry() {
         open.timestampMicros = logTimeMicros.getAsLong();
         byte[] bytes = payload.finishEntry(open.timestampMicros);
         open.term = raft.getTerm();

@@ -21,7 +21,7 @@ final class RowPrefetcher {
     /** Exceeds the clients' default timeout, so it ends the watches of a client that has left. */
     private static final long HOLD_TIMEOUT_NS = 60_000_000_000L;
 
-    private static final Failure HOLD_TIMEOUT = new Failure(
+    static final Failure HOLD_TIMEOUT = new Failure(
             ErrorCode.UNAVAILABLE,
             "the command reads rows, and two copies of their slice have not reported them within 60 s");
 
@@ -33,16 +33,20 @@ final class RowPrefetcher {
         this.watches = watches;
     }
 
-    /** Gives each {@link RowReport} of {@code batch} its result, so that none is logged. */
-    void consumeReports(SubmittedBatch batch) {
+    /** Gives each {@link RowReport} of {@code batch} its result, so that none is logged. Returns false if one must wait. */
+    boolean tryConsumeReports(SubmittedBatch batch) {
         PreparedBatch commands = batch.commands;
         for (int index = 0; !commands.hasOnlyFills() && index < commands.getCommandCount(); index++) {
             if (!commands.hasOnlyFills(index)
                     && !commands.hasEarlyResult(index)
                     && commands.getCommand(index) instanceof RowReport report) {
+                if (!watches.hasCapacityFor(report)) {
+                    return false;
+                }
                 commands.setEarlyResult(index, watches.acceptReport(report));
             }
         }
+        return true;
     }
 
     /** Returns whether the first batch of {@code queue}, whose repeats have their results, may enter the log. */

@@ -3,7 +3,10 @@ package io.ruthven.server.sequencer.apply;
 import io.ruthven.consensus.EntryType;
 import io.ruthven.consensus.LogEntry;
 import io.ruthven.consensus.ReplicatedLog;
+import io.ruthven.protocol.command.BackOfficeBooking;
 import io.ruthven.protocol.command.CorporateAction;
+import io.ruthven.protocol.command.Feature;
+import io.ruthven.protocol.command.WatchRows;
 import io.ruthven.rows.position.PositionStore;
 import io.ruthven.state.StateMachine;
 import java.util.function.BooleanSupplier;
@@ -49,9 +52,12 @@ public final class GrowthThrottle {
             return true;
         }
         long pageCount = entry.payload().length / MIN_COMMAND_BYTES_PER_PAGE;
-        if (EntryPayload.findLeadingAction(entry.payload()) instanceof CorporateAction) {
-            pageCount += (long) MAX_ACTION_ROWS_PER_ACCOUNT
-                    * state.getReferenceData().getAccountIds().getIdCount();
+        BackOfficeBooking action = EntryPayload.findLeadingAction(entry.payload());
+        if (action != null && state.getStaging().hasOutcome(action, state.getPosition() + 1)) {
+            pageCount += countActionPages(state, Integer.MAX_VALUE);
+        } else if (action instanceof CorporateAction) {
+            boolean isSmall = Feature.STAGED_PLANS.isActiveIn(state.getVersion());
+            pageCount += countActionPages(state, isSmall ? WatchRows.MAX_INSTRUMENT_ROW_COUNT : Integer.MAX_VALUE);
         }
         boolean isCurrent =
                 raft.isServing() && (raft.isLeader() || raft.getCommitIndex() - entry.index() <= MAX_CURRENT_BACKLOG);
@@ -60,6 +66,19 @@ public final class GrowthThrottle {
                 : budget.fitsBelowLimit(state.getPositions(), pageCount);
         delayedIndex = fitsInBudget ? 0 : entry.index();
         return fitsInBudget;
+    }
+
+    /** Returns whether a staged plan that the leader commits now would apply without a delay. */
+    boolean allowsStagedPlan(StateMachine state) {
+        return !isReadingSnapshot.getAsBoolean()
+                || budget.fitsInAllowance(state.getPositions(), countActionPages(state, Integer.MAX_VALUE));
+    }
+
+    private static long countActionPages(StateMachine state, int maxAccountCount) {
+        return (long) MAX_ACTION_ROWS_PER_ACCOUNT
+                * Math.min(
+                        maxAccountCount,
+                        state.getReferenceData().getAccountIds().getIdCount());
     }
 
     /** Returns whether another scan of rows may start. Each can pin a copy of the table, and none may prolong a delay of apply. */

@@ -7,7 +7,6 @@ import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.CorporateAction;
 import io.ruthven.protocol.command.Expiry;
 import io.ruthven.protocol.command.FillId;
-import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.InstrumentBooking;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.Reason;
@@ -19,12 +18,12 @@ import io.ruthven.protocol.history.RowChange;
 import io.ruthven.rows.position.Balance;
 import io.ruthven.rows.position.DatedRows;
 import io.ruthven.state.booking.context.BookingContext;
-import io.ruthven.state.booking.context.DatedChange;
 import io.ruthven.state.booking.context.RejectionException;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.ReferenceCatalog;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -34,19 +33,28 @@ import org.jspecify.annotations.Nullable;
 /** Plans corporate actions and their reversals, on workers if asked in time, and keeps the catalog of actions. */
 public final class ActionRules {
     /** {@code outcome} returns the changes or throws the rejection. */
-    private record Plan(BackOfficeBooking booking, long position, Supplier<BulkChanges> outcome) {}
+    private record Plan(BackOfficeBooking booking, long position, Supplier<PlannedChanges> outcome) {}
 
     private final BookingContext context;
+    private final StagingRules staging;
 
     /** Set by a worker, which {@link #planAhead} has started. */
     private volatile @Nullable Plan preparedPlan;
 
     public ActionRules(BookingContext context) {
         this.context = context;
+        staging = new StagingRules(context);
+    }
+
+    public StagingRules getStaging() {
+        return staging;
     }
 
     /** Implements {@link Ledger#planAhead}. */
     public CompletableFuture<Void> planAhead(BackOfficeBooking booking, Executor workers) {
+        if (staging.hasOutcome(booking, context.getPosition() + 1)) {
+            return CompletableFuture.allOf();
+        }
         CompletableFuture<?> originalCached = booking instanceof Reversal reversal
                 ? context.recorder().findBookingAsync(reversal.originalId())
                 : CompletableFuture.allOf();
@@ -54,7 +62,7 @@ public final class ActionRules {
     }
 
     private CompletableFuture<Void> startPlanning(BackOfficeBooking booking, Executor workers) {
-        if (booking instanceof Reversal reversal && findAction(reversal.originalId()) == null) {
+        if (booking instanceof Reversal reversal && findActionEntry(reversal.originalId()) == null) {
             return CompletableFuture.allOf();
         }
         long position = context.getPosition() + 1;
@@ -80,7 +88,10 @@ public final class ActionRules {
     }
 
     /** Returns the changes of an action, or of the reversal of one, at the current position. */
-    public BulkChanges takePlan(BackOfficeBooking booking) {
+    public PlannedChanges takePlan(BackOfficeBooking booking) {
+        if (staging.hasOutcome(booking, context.getPosition())) {
+            return staging.takeOutcome();
+        }
         Plan plan = preparedPlan;
         preparedPlan = null;
         if (plan != null
@@ -194,49 +205,18 @@ public final class ActionRules {
     private Function<List<DatedRows>, BulkChanges> createPlanner(BackOfficeBooking booking, long position) {
         Catalogs catalogs = context.catalogs().copyWithoutClients();
         OpenHistory history = new OpenHistory(context, catalogs, position - 1);
+        InlinePlan plan = new InlinePlan(position, catalogs, history);
         if (booking instanceof CorporateAction action) {
-            return rows -> new CorporateActionPlan(action, position, catalogs, history, rows).computeChanges();
+            return rows -> plan.planAction(action, rows);
         }
-        BookedAction<?> reversed = booking instanceof Reversal reversal ? findAction(reversal.originalId()) : null;
-        return rows -> {
-            BulkChanges changes = new BulkChanges(booking);
-            if (reversed != null && catalogs.getLog().getVersion() >= 3) {
-                history.readDatedChanges(reversed, dated -> {
-                    RowChange negation = dated.change().negate();
-                    Instrument instrument = CorporateActionPlan.requireInstrument(catalogs, negation.instrumentId());
-                    if (dated.getEpochDay() > booking.id().getEpochDay()) {
-                        changes.addLaterChange(
-                                new DatedChange(dated.booking(), dated.unitsEpochDay(), position, negation),
-                                instrument);
-                    } else if (dated.unitsEpochDay() != reversed.getEpochDay()) {
-                        changes.addLaterChange(
-                                new DatedChange(booking, dated.unitsEpochDay(), position, negation), instrument);
-                    } else {
-                        changes.setUnitsEpochDay(dated.unitsEpochDay());
-                        changes.addChange(negation, instrument);
-                    }
-                });
-            } else if (reversed != null) {
-                history.readChanges(
-                        reversed,
-                        change -> changes.addChange(
-                                change.negate(),
-                                CorporateActionPlan.requireInstrument(catalogs, change.instrumentId())));
-            }
-            return changes;
-        };
+        Reversal reversal = (Reversal) booking;
+        HistoryEntry entry = Objects.requireNonNull(findActionEntry(reversal.originalId()));
+        BookedAction<?> reversed = history.findBookedAction((CorporateAction) entry.command(), entry.position());
+        return rows -> plan.planReversal(reversal, reversed);
     }
 
-    private @Nullable BookedAction<?> findAction(FillId id) {
+    private @Nullable HistoryEntry findActionEntry(FillId id) {
         HistoryEntry entry = context.recorder().findBooking(id);
-        if (entry == null || !(entry.command() instanceof CorporateAction action)) {
-            return null;
-        }
-        for (BookedAction<Split> split : context.getActions().getSplits(action.instrumentId())) {
-            if (split.position() == entry.position()) {
-                return split;
-            }
-        }
-        return new BookedAction<>(entry.position(), entry.position(), action);
+        return entry != null && entry.command() instanceof CorporateAction ? entry : null;
     }
 }

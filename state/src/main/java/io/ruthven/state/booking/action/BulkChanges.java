@@ -26,39 +26,35 @@ import org.jspecify.annotations.Nullable;
  * The changes of a corporate action or its reversal. They can be millions, so a worker can collect them, no object is
  * kept per row, and committing them only copies bytes.
  */
-public final class BulkChanges {
+final class BulkChanges implements ActionChanges, PlannedChanges {
     private final BackOfficeBooking booking;
     private final EncodedChanges changes = new EncodedChanges();
     private final Map<Integer, DeltaSet> deltasByInstrument = new LinkedHashMap<>();
     private final RowRemovals removals = new RowRemovals();
     private final List<DatedChange> laterChanges = new ArrayList<>();
     private final List<DatedChange> deliveries = new ArrayList<>();
-    private int unitsEpochDay;
+    private final int unitsEpochDay;
     private @Nullable Instrument generatedInstrument;
 
-    BulkChanges(BackOfficeBooking booking) {
+    /** The changes of {@link #addChange} are in the units of {@code unitsEpochDay}. */
+    BulkChanges(BackOfficeBooking booking, int unitsEpochDay) {
         this.booking = booking;
-        this.unitsEpochDay = booking.id().getEpochDay();
+        this.unitsEpochDay = unitsEpochDay;
     }
 
-    /** Sets the units of {@link #addChange}, which are otherwise those of the booking's trade date. */
-    void setUnitsEpochDay(int epochDay) {
-        unitsEpochDay = epochDay;
-    }
-
-    /** Adds a change with a later trade date or other units than those of {@link #addChange}, or throws {@link RejectionException}. */
-    void addLaterChange(DatedChange dated, Instrument instrument) {
+    @Override
+    public void addLaterChange(DatedChange dated, Instrument instrument) {
         Delta.of(dated.change(), instrument.getUnits(), dated.getEpochDay());
         laterChanges.add(dated);
     }
 
-    /** Makes the commit convert an added delivery by the splits after its units, and check its row's opening position. */
-    void addDelivery(DatedChange dated) {
+    @Override
+    public void addDelivery(DatedChange dated) {
         deliveries.add(dated);
     }
 
-    /** Adds a change and returns it in the units of {@code instrument}, or throws {@link RejectionException}. */
-    Delta addChange(RowChange change, Instrument instrument) {
+    @Override
+    public Delta addChange(RowChange change, Instrument instrument) {
         int epochDay = booking.id().getEpochDay();
         Delta delta = Delta.of(change, instrument.getUnits(), epochDay);
         changes.addAppliedChange(change, instrument.getUnits());
@@ -72,16 +68,16 @@ public final class BulkChanges {
         return delta;
     }
 
-    /** Makes the commit define {@code instrument}, each of whose rows gets at most one change. */
-    void setGeneratedInstrument(Instrument instrument) {
-        generatedInstrument = instrument;
+    /** Makes the commit define {@code instrument} if it has changes, of which each row gets at most one. */
+    void setGeneratedInstrument(@Nullable Instrument instrument) {
+        generatedInstrument = instrument != null && deltasByInstrument.containsKey(instrument.id()) ? instrument : null;
     }
 
     boolean isEmpty() {
         return changes.getChunkCount() == 0;
     }
 
-    /** Applies and records the changes, or throws {@link RejectionException} before it has changed anything. */
+    @Override
     public void commit(BookingContext context, Result result, String principal) {
         StagedChanges continuations = stageContinuations(context);
         for (DeltaSet deltas : deltasByInstrument.values()) {
@@ -96,10 +92,7 @@ public final class BulkChanges {
             context.book().checkOverflow(allDeltas);
         }
         context.book().getRowReader().requireReadRows();
-        if (generatedInstrument != null) {
-            context.defineInstrument(generatedInstrument);
-            context.recorder().recordCommand(new PutInstrument(generatedInstrument), result, principal);
-        }
+        defineGeneratedInstrument(context, generatedInstrument, result, principal);
         deltasByInstrument.values().forEach(context.book()::addDeltas);
         int[] removedAccountIds = removals.flushTo(context.book());
         if (context.isAtLeastVersion3()
@@ -117,6 +110,14 @@ public final class BulkChanges {
                         ChangeDates.of(booking.id().getEpochDay()));
         context.countEntry(booking, false);
         continuations.commitChecked(result, principal);
+    }
+
+    static void defineGeneratedInstrument(
+            BookingContext context, @Nullable Instrument instrument, Result result, String principal) {
+        if (instrument != null) {
+            context.defineInstrument(instrument);
+            context.recorder().recordCommand(new PutInstrument(instrument), result, principal);
+        }
     }
 
     private StagedChanges stageContinuations(BookingContext context) {

@@ -14,8 +14,8 @@ import io.ruthven.protocol.history.RecordKind;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.state.booking.context.ChainLink;
 import io.ruthven.state.booking.context.DatedChange;
-import io.ruthven.state.booking.context.EntryAnnotation;
 import io.ruthven.state.booking.context.HistoryRecorder;
+import io.ruthven.state.history.EntryAnnotation;
 import io.ruthven.state.history.HistoryRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,7 +27,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /** Turns history records, in their order, into {@link DatedChange}s. Its memory does not grow with other instruments' bookings. */
-final class DatedChangeReader implements Consumer<HistoryRecord> {
+public final class DatedChangeReader implements Consumer<HistoryRecord> {
     static final int ALL_INSTRUMENTS = 0;
 
     private final int instrumentId;
@@ -66,7 +66,9 @@ final class DatedChangeReader implements Consumer<HistoryRecord> {
     }
 
     /** Must also follow the last record. */
-    void finishPosition() {
+    public void finishPosition() {
+        // The entries of a staged plan may have been omitted.
+        annotatedCount = annotation.entryCount();
         if (!amendmentEntries.isEmpty()) {
             for (HistoryEntry entry : amendmentEntries) {
                 FillId id = ((Booking) entry.command()).id();

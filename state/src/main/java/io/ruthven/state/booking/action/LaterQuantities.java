@@ -11,7 +11,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** The part of an instrument's rows that a split or an expiry must not change under its own trade date. */
-final class LaterQuantities {
+public final class LaterQuantities {
     /** The net quantity of one account and later trade date. {@code booking} is the first that contributed. */
     record Part(Booking booking, BigDecimal quantity) {}
 

@@ -8,6 +8,7 @@ import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.CorporateAction;
 import io.ruthven.protocol.command.Expiry;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.Reason;
@@ -41,7 +42,7 @@ import java.util.stream.Stream;
 
 /** Reads the recorded changes of open trade dates, up to one position, on any thread. All replicas have these records. */
 public final class OpenHistory {
-    /** Later commands wait for a scan, so its length has a limit. */
+    /** Without {@link Feature#STAGED_PLANS}, later commands wait for a scan, so its length has a limit. */
     private static final long MAX_SCANNED_POSITION_COUNT = 10_000_000;
 
     private static final long MAX_QUICK_SCAN_POSITION_COUNT = 1_000_000;
@@ -59,7 +60,7 @@ public final class OpenHistory {
     private final List<SourceStatistics> sources;
     private final long lastPosition;
 
-    /** Runs on the sequencer. {@code catalogs} is a copy. */
+    /** Runs on the sequencer. For use on another thread, {@code catalogs} must be a copy. */
     public OpenHistory(BookingContext context, Catalogs catalogs, long lastPosition) {
         this.history = context.history();
         this.catalogs = catalogs;
@@ -86,7 +87,7 @@ public final class OpenHistory {
      * Under version 2, returns the quantities that are already in the new units, although {@code split} is not booked yet.
      * No row of the instrument has a booking after {@code lastEpochDay}.
      */
-    LaterQuantities sumNewUnits(Split split, int lastEpochDay) {
+    private LaterQuantities sumNewUnits(Split split, int lastEpochDay) {
         int exEpochDay = split.id().getEpochDay();
         long firstPosition = firstPositions.subMap(exEpochDay, true, lastEpochDay, true).values().stream()
                 .reduce(lastPosition, Math::min);
@@ -117,48 +118,78 @@ public final class OpenHistory {
         }
     }
 
-    /** Does {@link #readChanges} under version 3. It has no limit, because nothing else undoes a wrong split. */
-    void readDatedChanges(BookedAction<?> booked, Consumer<DatedChange> consumer) {
-        scanChanges(
+    /** Returns an action at {@code position} with the last position at which it has changed a row. */
+    public BookedAction<?> findBookedAction(CorporateAction action, long position) {
+        for (BookedAction<Split> split : catalogs.getReference().getActions().getSplits(action.instrumentId())) {
+            if (split.position() == position) {
+                return split;
+            }
+        }
+        return new BookedAction<>(position, position, action);
+    }
+
+    /**
+     * Does {@link #readChanges} from version 3 on. It has no limit, because nothing else undoes a wrong split. Returns a
+     * reader that does the same for later records.
+     */
+    public DatedChangeReader readDatedChanges(BookedAction<?> booked, Consumer<DatedChange> consumer) {
+        return scanChanges(
                 List.of(new Range(booked.position(), booked.lastPosition())),
-                DatedChangeReader.ALL_INSTRUMENTS,
-                dated -> {
+                booked.action().instrumentId(),
+                new DatedChangeReader(DatedChangeReader.ALL_INSTRUMENTS, dated -> {
                     if (dated.actionPosition() == 0
                             ? dated.booking().id().equals(booked.action().id())
                             : dated.actionPosition() == booked.position()) {
                         consumer.accept(dated);
                     }
-                });
+                }));
     }
 
-    /** Under version 3, finds the changes that are in the new units or dated after the ex-date. See {@link #sumNewUnits}. */
-    LaterQuantities findLaterQuantities(Split split, int lastEpochDay) {
-        int exEpochDay = split.id().getEpochDay();
-        List<Range> dateRanges = requireWithinLimit(findDateRanges(exEpochDay, lastEpochDay));
+    /** No row of the action's instrument has a booking after {@code lastEpochDay}. */
+    LaterQuantities findLaterQuantities(CorporateAction action, int lastEpochDay) {
+        int version = catalogs.getLog().getVersion();
+        if (version == 2
+                && action instanceof Split split
+                && lastEpochDay >= split.id().getEpochDay()) {
+            return sumNewUnits(split, lastEpochDay);
+        }
         LaterQuantities later = new LaterQuantities();
-        scanChanges(
-                mergeRanges(Stream.concat(dateRanges.stream(), streamBackdatedRanges(exEpochDay))),
-                split.instrumentId(),
-                dated -> {
-                    if (dated.unitsEpochDay() >= exEpochDay) {
+        if (version >= 3) {
+            readLaterQuantities(action, lastEpochDay, later);
+        }
+        return later;
+    }
+
+    /**
+     * From version 3 on, adds to {@code later} the changes that are dated after {@code action}, or in the new units of a
+     * split. Returns a reader that does the same for later records.
+     */
+    public DatedChangeReader readLaterQuantities(CorporateAction action, int lastEpochDay, LaterQuantities later) {
+        int epochDay = action.id().getEpochDay();
+        return scanChanges(
+                findLaterRanges(action, lastEpochDay),
+                action.instrumentId(),
+                new DatedChangeReader(action.instrumentId(), dated -> {
+                    if (action instanceof Split && dated.unitsEpochDay() >= epochDay) {
                         later.excludeChange(dated);
-                    } else if (dated.getEpochDay() > exEpochDay) {
+                    } else if (dated.getEpochDay() > epochDay) {
                         later.deferChange(dated);
                     }
-                });
-        return later;
+                }));
     }
 
-    /** Under version 3, finds the changes that are dated after {@code expiry}, and at most {@code lastEpochDay}. */
-    LaterQuantities findLaterQuantities(Expiry expiry, int lastEpochDay) {
-        int epochDay = expiry.id().getEpochDay();
-        LaterQuantities later = new LaterQuantities();
-        scanChanges(requireWithinLimit(findDateRanges(epochDay + 1, lastEpochDay)), expiry.instrumentId(), dated -> {
-            if (dated.getEpochDay() > epochDay) {
-                later.deferChange(dated);
-            }
-        });
-        return later;
+    /** Returns the most positions that {@link #readLaterQuantities} reads for any rows. */
+    public long countLaterPositions(CorporateAction action) {
+        return countPositions(findLaterRanges(action, Integer.MAX_VALUE));
+    }
+
+    private List<Range> findLaterRanges(CorporateAction action, int lastEpochDay) {
+        int epochDay = action.id().getEpochDay();
+        if (action instanceof Split) {
+            List<Range> dateRanges = requireWithinLimit(findDateRanges(epochDay, lastEpochDay));
+            return mergeRanges(Stream.concat(dateRanges.stream(), streamBackdatedRanges(epochDay)));
+        }
+        return action instanceof Expiry ? requireWithinLimit(findDateRanges(epochDay + 1, lastEpochDay)) : List.of();
     }
 
     /**
@@ -236,6 +267,9 @@ public final class OpenHistory {
     }
 
     private List<Range> requireWithinLimit(List<Range> ranges) {
+        if (catalogs.getLog().hasFeature(Feature.STAGED_PLANS)) {
+            return ranges;
+        }
         long positionCount = ranges.stream()
                 .flatMap(range -> selectOpenRanges(range).stream())
                 .mapToLong(Range::countPositions)
@@ -245,10 +279,14 @@ public final class OpenHistory {
     }
 
     /** Includes closed dates. An amendment shares a segment with its chain's state, which has the fill's open date. */
-    private void scanChanges(List<Range> ranges, int instrumentId, Consumer<DatedChange> consumer) {
-        DatedChangeReader reader = new DatedChangeReader(instrumentId, consumer);
-        ranges.forEach(range -> scanRecords(range, reader));
+    private DatedChangeReader scanChanges(List<Range> ranges, int instrumentId, DatedChangeReader reader) {
+        for (Range range : ranges) {
+            selectOpenRanges(range)
+                    .forEach(open -> FillHistory.scanCursors(
+                            history.openParallelCursors(open.first(), open.last(), instrumentId), reader));
+        }
         reader.finishPosition();
+        return reader;
     }
 
     private void scanEntries(long first, long last, int instrumentId, Consumer<HistoryEntry> consumer) {

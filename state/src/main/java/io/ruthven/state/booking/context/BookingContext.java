@@ -190,6 +190,12 @@ public record BookingContext(
         return catalogs.getReference().getActions();
     }
 
+    /** Records that {@code split} has converted a change at the current position. */
+    public void recordConversion(BookedAction<Split> split) {
+        BookedAction<Split> extended = new BookedAction<>(split.position(), getPosition(), split.action());
+        catalogs.getReference().setActions(getActions().withSplit(extended));
+    }
+
     public void countEntry(Booking booking, boolean isContinuation) {
         counters.countEntry(
                 booking, isContinuation, getPosition(), catalogs.getLog().getTimestampMicros());

@@ -65,7 +65,7 @@ public final class BookingRecords {
     }
 
     /** Omits a cancel's quantity, which readers of release 0.2.0 cannot decode, and all but the first row of an opening batch. */
-    static Command toRecordedCommand(Command command) {
+    public static Command toRecordedCommand(Command command) {
         if (command instanceof OpeningBatch batch) {
             return batch.toOpening(batch.rows().readFirstRow());
         }

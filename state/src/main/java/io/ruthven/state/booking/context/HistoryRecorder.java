@@ -32,6 +32,7 @@ import io.ruthven.state.catalog.LogState;
 import io.ruthven.state.feed.ChangeExtractor;
 import io.ruthven.state.history.ChainKeys;
 import io.ruthven.state.history.ChainUpdate;
+import io.ruthven.state.history.EntryAnnotation;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryRecord;
 import io.ruthven.state.history.PreloadedRecords;
@@ -271,14 +272,21 @@ public final class HistoryRecorder {
     /** Precedes the entries of {@code changes}, unless their booking's trade date tells all. */
     public void recordAnnotation(Booking booking, EncodedChanges changes, int unitsEpochDay, long actionPosition) {
         int epochDay = booking.id().getEpochDay();
-        if (log.getVersion() >= 3
-                && changes.getChunkCount() > 0
-                && (unitsEpochDay != epochDay || actionPosition != 0)) {
+        EntryAnnotation annotation = new EntryAnnotation(changes.getChunkCount(), unitsEpochDay, actionPosition);
+        if (log.getVersion() >= 3 && changes.getChunkCount() > 0 && annotation.isRequiredOn(epochDay)) {
             record.clear();
-            new EntryAnnotation(changes.getChunkCount(), unitsEpochDay, actionPosition)
-                    .encode(RecordKind.CHAIN.writeTag(record));
+            annotation.encode(RecordKind.CHAIN.writeTag(record));
             appendRecord(epochDay, 0);
         }
+    }
+
+    /** Appends a record of a staged plan, whose summary updates the change digests instead. */
+    public void recordStagedBytes(int epochDay, int keyLength, ByteWriter bytes) {
+        discardBuffer();
+        maxEpochDay = Math.max(maxEpochDay, epochDay);
+        byte[] array = bytes.getArray();
+        long hash = keyLength == 0 ? 0 : history.hashKey(array, 0, keyLength);
+        history.append(log.getPosition(), epochDay, hash, array, 0, keyLength, bytes.getLength(), array, 0);
     }
 
     /** Records chain state under the key ({@code id}, {@code revision}), which no booking's key can equal. */
@@ -484,7 +492,7 @@ public final class HistoryRecorder {
         }
     }
 
-    private static String truncatePrincipal(String principal) {
+    public static String truncatePrincipal(String principal) {
         return principal.substring(0, Math.min(principal.length(), MAX_PRINCIPAL_LENGTH));
     }
 

@@ -2,11 +2,13 @@ package io.ruthven.state.booking.context;
 
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.PlanSummary;
 import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.number.Int128;
 import io.ruthven.protocol.slice.Slices;
 import io.ruthven.rows.collection.KeyIndexer;
+import io.ruthven.rows.position.AccountChanges;
 import io.ruthven.rows.position.Balance;
 import io.ruthven.rows.position.DatedRows;
 import io.ruthven.rows.position.PositionStore;
@@ -314,6 +316,22 @@ public final class OverflowGuard {
         positions.addDeltas(deltas.getRows(), deltas.getEpochDay());
     }
 
+    /** Adds the checked changes of a staged plan, in constant time. */
+    public void addStagedChanges(PlanSummary summary, AccountChanges changes, boolean mayRemoveRows) {
+        summary.buckets().forEach(bucket -> digests.addTerm(bucket.bucket(), bucket.rowDigest()));
+        for (PlanSummary.InstrumentChange change : summary.instruments()) {
+            markHasRows(instrumentIds.findIndex(change.instrumentId()), change.instrumentId());
+            if (remote == null) {
+                raiseBounds(change.instrumentId(), change.quantityMagnitude(), change.cashMagnitude());
+            }
+        }
+        if (remote == null) {
+            positions.addChanges(changes, mayRemoveRows);
+        } else {
+            remote.addStagedChanges(summary);
+        }
+    }
+
     /** Removes rows of one instrument, local ones in constant time. {@code digestChanges} has their negated amounts. */
     void removeRows(int instrumentId, int[] sortedAccountIds, BucketDigests digestChanges) {
         digests.addAll(digestChanges);
@@ -419,10 +437,7 @@ public final class OverflowGuard {
     }
 
     private RowTotal readTotal(Delta delta) {
-        Balance balance = findBalance(delta.accountId(), delta.instrumentId());
-        return balance == null
-                ? new RowTotal(0, Int128.ZERO)
-                : new RowTotal(balance.quantity(), new Int128(balance.cashHigh(), balance.cashLow()));
+        return RowTotal.of(findBalance(delta.accountId(), delta.instrumentId()));
     }
 
     private void raiseBounds(int instrumentId, long quantityMagnitude, long cashMagnitude) {
@@ -434,7 +449,7 @@ public final class OverflowGuard {
                 addSaturated(instruments.getCashBound(index), cashMagnitude));
     }
 
-    static long addSaturated(long bound, long magnitude) {
+    public static long addSaturated(long bound, long magnitude) {
         long sum = bound + magnitude;
         return sum < 0 ? Long.MAX_VALUE : sum;
     }
@@ -443,7 +458,7 @@ public final class OverflowGuard {
      * Returns a bound on the absolute value of {@code word} plus any fraction below 1, saturated. It is never 0, so
      * adding it to a saturated bound always overflows.
      */
-    static long getMagnitude(long word) {
+    public static long getMagnitude(long word) {
         return Math.min(word ^ (word >> 63), Long.MAX_VALUE - 1) + 1;
     }
 }

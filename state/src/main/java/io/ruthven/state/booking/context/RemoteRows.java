@@ -3,7 +3,7 @@ package io.ruthven.state.booking.context;
 import static io.ruthven.state.booking.context.OverflowGuard.getMagnitude;
 
 import io.ruthven.protocol.command.Account;
-import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.PlanSummary;
 import io.ruthven.protocol.command.RowValue;
 import io.ruthven.protocol.command.RowValues.Progress;
 import io.ruthven.protocol.command.WatchTarget;
@@ -86,10 +86,7 @@ public final class RemoteRows implements RowReader {
         if (rows != null) {
             return rows;
         }
-        WatchTarget target = WatchTarget.ofInstrument(instrumentId);
-        RejectionException.rejectIf(
-                resident.findWatch(target, Progress.OVERSIZED) != null, Reason.ROWS_ON_SHARD_SERVERS);
-        throw new MissingRowException(List.of(target));
+        throw new MissingRowException(List.of(WatchTarget.ofInstrument(instrumentId)));
     }
 
     @Override
@@ -162,6 +159,25 @@ public final class RemoteRows implements RowReader {
                     key,
                     watch == null || Objects.requireNonNull(watch.findRow(key)).isLarge());
         }
+    }
+
+    /** Makes every change of a row read it, until one finds that it is not large. */
+    public void markLarge(long key) {
+        allowances.setLarge(key, true);
+    }
+
+    /** Charges no allowance, because each resulting row is either small or marked as large. */
+    void addStagedChanges(PlanSummary summary) {
+        for (PlanSummary.BucketChange change : summary.buckets()) {
+            shards.getChangeDigests().addTerm(change.bucket(), change.changeDigest());
+            if (change.highestKey() != 0) {
+                shards.getHighestKeys()
+                        .includeKey(
+                                RowKey.getAccountId(change.highestKey()), RowKey.getInstrumentId(change.highestKey()));
+            }
+        }
+        shards.getDurability().addBulkChanges(summary.ownChangeCount());
+        resident.releaseWatches(summary.listInstrumentIds());
     }
 
     void removeRow(long key) {

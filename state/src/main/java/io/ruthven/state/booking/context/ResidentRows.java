@@ -13,6 +13,7 @@ import io.ruthven.state.catalog.RowEdit;
 import io.ruthven.state.catalog.Watch;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedSet;
@@ -69,6 +70,16 @@ public final class ResidentRows {
 
     public void releaseAllWatches() {
         catalog.getWatches().forEach(watch -> releaseWatch(watch.getId()));
+    }
+
+    /** Releases each watch, pending or loaded, whose scope could contain a row of these instruments. */
+    void releaseWatches(List<Integer> instrumentIds) {
+        catalog.getWatches().stream()
+                .filter(watch -> watch.getTargets().stream()
+                        .anyMatch(target ->
+                                (target.kind() == WatchTarget.Kind.ROW || target.kind() == WatchTarget.Kind.INSTRUMENT)
+                                        && instrumentIds.contains(RowKey.getInstrumentId(target.id()))))
+                .forEach(watch -> releaseWatch(watch.getId()));
     }
 
     boolean isEmpty() {

@@ -123,6 +123,11 @@ public final class SourceCounters {
         getCounter(epochDay, source, position).addBookings(1, position, timestampMicros);
     }
 
+    /** Does {@link #countEntry} for a continuation. */
+    public void countContinuation(int epochDay, int source, long position, long timestampMicros) {
+        getCounter(epochDay, source, position).addBookings(0, position, timestampMicros);
+    }
+
     /** Returns the open dates on which {@code source} has bookings, in no particular order. */
     public List<Integer> getEpochDays(int source) {
         return epochDaysBySource.getOrDefault(source, List.of());

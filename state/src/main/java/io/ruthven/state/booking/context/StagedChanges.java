@@ -5,14 +5,12 @@ import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.InstrumentUnits;
 import io.ruthven.protocol.command.OpeningRows;
-import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.history.ChangeDates;
 import io.ruthven.protocol.history.EncodedChanges;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.protocol.number.Int128;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -108,10 +106,7 @@ public final class StagedChanges {
     /** Requires that {@link #getDeltas} cause no overflow. */
     public void commitChecked(Result result, String principal) {
         deltas.forEach(context.book()::addDelta);
-        for (BookedAction<Split> split : convertingSplits) {
-            BookedAction<Split> extended = new BookedAction<>(split.position(), context.getPosition(), split.action());
-            context.catalogs().getReference().setActions(context.getActions().withSplit(extended));
-        }
+        convertingSplits.forEach(context::recordConversion);
         if (openingRows != null) {
             context.recorder().recordOpeningBatch(openingRows.batch(), openingRows.scales(), result, principal);
             context.countEntry(openingRows.batch(), false);
@@ -146,30 +141,14 @@ public final class StagedChanges {
         }
     }
 
-    /**
-     * Each split adds its difference under its ex-date or, from version 3 on, under the later date of {@code booking}. So
-     * every trade date's positions are in its own units.
-     */
+    /** Stages the {@link SplitConversion}s of a change. */
     public void applySplits(Booking booking, RowChange change, int unitsEpochDay) {
-        BigDecimal quantity = change.quantity();
-        for (BookedAction<Split> split : context.getActions().getSplitsAfter(change.instrumentId(), unitsEpochDay)) {
-            BigDecimal converted = split.action()
-                    .convertQuantity(
-                            quantity,
-                            context.requireInstrument(change.instrumentId()).quantityScale());
-            if (converted == null) {
-                throw new RejectionException(Reason.INEXACT_SPLIT, split.position());
-            }
-            if (quantity.signum() != 0) {
-                RowChange difference = new RowChange(
-                        change.accountId(), change.instrumentId(), converted.subtract(quantity), BigDecimal.ZERO);
-                addActionChange(
-                        context.isAtLeastVersion3() && booking.id().getEpochDay() > split.getEpochDay()
-                                ? new DatedChange(booking, unitsEpochDay, split.position(), difference)
-                                : new DatedChange(split.action(), split.getEpochDay(), 0, difference));
-                convertingSplits.add(split);
-            }
-            quantity = converted;
+        if (!context.getActions().getSplits(change.instrumentId()).isEmpty()) {
+            new SplitConversion(context.getActions(), context::requireInstrument, context.isAtLeastVersion3())
+                    .convertChange(new DatedChange(booking, unitsEpochDay, 0, change), (split, difference) -> {
+                        addActionChange(difference);
+                        convertingSplits.add(split);
+                    });
         }
     }
 

@@ -1,4 +1,4 @@
-package io.ruthven.state.booking.context;
+package io.ruthven.state.history;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
@@ -11,7 +11,12 @@ import io.ruthven.protocol.ByteWriter;
  * @param actionPosition the split, expiry or reversal that made the changes under another booking's later date, or 0
  */
 public record EntryAnnotation(int entryCount, int unitsEpochDay, long actionPosition) {
-    void encode(ByteWriter writer) {
+    /** Returns whether this tells more than the trade date {@code epochDay} of the entries. */
+    public boolean isRequiredOn(int epochDay) {
+        return unitsEpochDay != epochDay || actionPosition != 0;
+    }
+
+    public void encode(ByteWriter writer) {
         writer.writeVarLong(entryCount).writeVarLong(unitsEpochDay).writeVarLong(actionPosition);
     }
 
