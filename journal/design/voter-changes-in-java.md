@@ -106,4 +106,4 @@ The last figure includes the restart of the removed voter. In the simulator no f
 
 `LeadershipPolicy` has the decisions that were in `HealthMonitor`, and the preference. Those of `Leader` (stalled disk, replay) stay in `consensus`, which must make them without statuses.
 Without a minimum time as the leader, the preference would hand the leadership back to a voter that had just given it up to stop.
-The leader does not yet move to the site nearest a majority when no site is preferred: statuses carry round trips with the distance already subtracted.
+`nearest-site.md` has the choice without a preferred site.
