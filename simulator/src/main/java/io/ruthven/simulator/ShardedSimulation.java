@@ -53,6 +53,10 @@ public final class ShardedSimulation {
         workload.enableIrregularAmendments();
         FaultInjector voterFaults = new FaultInjector(cluster, workload);
         ShardFaultInjector shardFaults = new ShardFaultInjector(cluster);
+        if (cluster.getRandom().nextInt(3) == 0) {
+            workload.enableHistoryDeletion();
+            shardFaults.confineDiskFaults();
+        }
         workload.start(Duration.ofMillis(cluster.getRandom().nextInt(5, 20)));
         SimulatedSubscriber subscriber =
                 new SimulatedSubscriber(cluster, cluster.startClient(ClientSettings.DEFAULT), 0, 0).start();

@@ -20,6 +20,7 @@ import io.ruthven.simulator.cluster.SimulatedReplica;
 import io.ruthven.simulator.cluster.SimulatedShardServer;
 import io.ruthven.simulator.workload.ShardOperator;
 import io.ruthven.simulator.workload.SliceFileAudit;
+import io.ruthven.storage.sealed.SealedFileNames;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -120,6 +121,26 @@ class ShardedHistoryScenarioTest {
         assertThat(readOldestPosition()).isEqualTo(secondPosition);
         restartEverything();
         assertThat(cluster.awaitResult(scenario.client.createCut("new"))).isPresent();
+    }
+
+    @Test
+    void rowsAboveTheStablePositionNeedNoArchive() {
+        cluster.restartWithArchive();
+        cluster.awaitHealthyReplicas();
+        cluster.listShards(cluster.getShards().get(0).getFailureDomain()).forEach(SimulatedShardServer::eraseDisk);
+        for (int count = 0; count < 4; count++) {
+            closeDate();
+        }
+        scenario.submitCommand(new Checkpoint());
+        cluster.runFor(Duration.ofSeconds(2));
+        assertThat(audit.readStatus(0).stablePosition()).isZero();
+
+        assertThat(cluster.getReplicas()).allSatisfy(replica -> assertThat(replica.getDisk().listFiles(SealedFileNames.HISTORY)).hasSizeGreaterThanOrEqualTo(5));
+        cluster.getShards().forEach(SimulatedShardServer::start);
+        audit.awaitDurableFiles();
+        scenario.submitCommand(new Checkpoint());
+        cluster.runUntil("the archive to take the stable history", () -> cluster.getReplicas().stream()
+                .allMatch(replica -> replica.getDisk().listFiles(SealedFileNames.HISTORY).size() < 5));
     }
 
     @Test

@@ -15,6 +15,7 @@ import io.ruthven.simulator.platform.Scheduler;
 import io.ruthven.simulator.platform.SimulatedProcess;
 import io.ruthven.storage.sealed.SealedFileNames;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
@@ -28,6 +29,8 @@ public final class ShardFaultInjector {
 
     private static final long MAX_CLOCK_JUMP_NS = 20_000_000_000L;
 
+private static final Set<ShardFault> DISK_FAULTS = Set.of(ShardFault.SHARD_EMPTY_DISK, ShardFault.SHARD_OLD_DISK, ShardFault.SHARD_DAMAGED_FILE, ShardFault.SHARD_CLONE, ShardFault.SHARD_LOSS, ShardFault.DOMAIN_LOSS);
+
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final SplittableRandom random;
@@ -39,6 +42,9 @@ public final class ShardFaultInjector {
 
     private boolean running;
 
+    /** The servers whose disks a fault may lose, roll back or damage. */
+    private List<SimulatedShardServer> unreliableServers;
+
     public ShardFaultInjector(SimulatedCluster cluster) {
         this.cluster = cluster;
         scheduler = cluster.getScheduler();
@@ -46,10 +52,16 @@ public final class ShardFaultInjector {
         network = cluster.getNetwork();
         administrator = cluster.startClient(ClientSettings.DEFAULT).getUncheckedClient();
         undos = new UndoSchedule(scheduler);
+unreliableServers = cluster.getShards();
         enabledFaults = Stream.generate(() -> scheduler.drawElement(List.of(ShardFault.values())))
                 .limit(random.nextInt(1, 8))
                 .toList();
         meanIntervalNs = 60_000_000L << random.nextInt(4);
+    }
+
+    /** Keeps the faults of disks within one failure domain, which is what rows without a history are promised to survive. */
+    public void confineDiskFaults() {
+        unreliableServers = cluster.listShards(scheduler.drawElement(cluster.getShards()).getFailureDomain());
     }
 
     public void start() {
@@ -99,8 +111,8 @@ public final class ShardFaultInjector {
                 return;
             }
             ShardFault fault = scheduler.drawElement(enabledFaults);
-            SimulatedShardServer target = scheduler.drawElement(cluster.getShards());
-            long durationNs = random.nextLong(50_000_000L << random.nextInt(6));
+            SimulatedShardServer target = scheduler.drawElement(DISK_FAULTS.contains(fault) ? unreliableServers : cluster.getShards());
+long durationNs = random.nextLong(50_000_000L << random.nextInt(6));
             cluster.getTrace()
                     .printEvent(() ->
                             "FAULT " + fault + " at " + target.getHost() + " for " + durationNs / 1_000_000 + " ms");
@@ -168,7 +180,7 @@ public final class ShardFaultInjector {
             return;
         }
         SliceFileName name = scheduler.drawElement(names);
-        for (SimulatedShardServer server : random.nextBoolean() ? List.of(target) : cluster.getShards()) {
+        for (SimulatedShardServer server : random.nextBoolean() ? List.of(target) : unreliableServers) {
             if (server.getDisk().hasFile(name.toString())) {
                 server.getDisk().damageFile(name, random.nextBoolean());
             }

@@ -248,7 +248,7 @@ public final class Catalogs {
                 maxEpochDay,
                 cuts,
                 closedDates,
-                position -> shards != null && shards.getDurability().canStartHistory(position));
+                shards == null ? null : shards.getDurability());
         int evictableCount = cuts.estimateEvictableCount() + marks.getRecentCount();
         if (evictableCount >= Math.min(MAX_EVICTION_COUNT, MIN_EVICTION_COUNT + stored.getRecordCount() / 4)
                 || cuts.hasManyClosedDates(closedDates)) {

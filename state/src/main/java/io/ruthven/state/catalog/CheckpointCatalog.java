@@ -136,14 +136,14 @@ public final class CheckpointCatalog {
         putEntry(new Entry(entry.startPosition(), position, entry.maxEpochDay(), checksum));
     }
 
-    /** {@code hasSliceFiles} selects the checkpoints at which the history of a sharded cluster can start. */
-    void addCheckpoint(
-            LogState log, int maxEpochDay, CutCatalog cuts, ClosedDates closedDates, LongPredicate hasSliceFiles) {
+    /** {@code slices} is null without shard servers. */
+    void addCheckpoint(LogState log, int maxEpochDay, CutCatalog cuts, ClosedDates closedDates, @Nullable SliceDurability slices) {
         long previousPosition = getBaseCheckpoint(log.getPosition());
         // A replay cannot repeat the upgrade to version 3 either.
         boolean followsUpgrade = log.getVersion3Position() > log.getActivationPosition()
                 && previousPosition == log.getVersion3Position() + 1;
-        if (!followsUpgrade && !hasSliceFiles.test(previousPosition) && isRedundant(previousPosition)) {
+        boolean canStartHistory = slices != null && slices.canStartHistory(previousPosition);
+if (!followsUpgrade && !canStartHistory && isRedundant(previousPosition)) {
             checkpoints = checkpoints.remove(previousPosition);
         }
         for (Entry entry : entries.values()) {
@@ -156,7 +156,9 @@ public final class CheckpointCatalog {
         putSegment(added.toSegment());
         retainCheckpoint(added.position(), log.getTimestampMicros(), cuts);
         removeDeletedFiles(closedDates);
-        stored = stored.update(added.position(), evictFiles(closedDates), deletionPosition);
+        // Only the files in the file list may leave the voters' disks for the archive, and the rows need the unstable history.
+        long evictablePosition = Math.min(closedDates.archivedPosition(), slices == null ? Long.MAX_VALUE : slices.getStablePosition());
+        stored = stored.update(added.position(), evictFiles(evictablePosition), deletionPosition);
     }
 
     void addVersion1Checkpoint(long position, int maxEpochDay, CutCatalog cuts, ClosedDates closedDates) {
@@ -319,9 +321,9 @@ public final class CheckpointCatalog {
                 : stored.findLastCheckpoint(minStoredPosition, maxPosition, timeMicros -> true);
     }
 
-    /** Removes and returns the archived files before the last archived checkpoint, which {@link #isRedundant} may need. */
-    private List<StoredFile> evictFiles(ClosedDates closedDates) {
-        RetainedCheckpoint lastArchived = checkpoints.getFloor(closedDates.archivedPosition());
+    /** Removes and returns the archived files before the last checkpoint up to {@code maxPosition}, which {@link #isRedundant} may need. */
+    private List<StoredFile> evictFiles(long maxPosition) {
+RetainedCheckpoint lastArchived = checkpoints.getFloor(maxPosition);
         long endPosition = lastArchived == null ? 0 : lastArchived.position();
         List<StoredFile> files = new ArrayList<>();
         for (RetainedCheckpoint checkpoint : checkpoints.values()) {
