@@ -7,6 +7,7 @@ import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.CheckpointSlices;
 import io.ruthven.protocol.command.CreatePastCut;
+import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.CutPage;
 import io.ruthven.protocol.command.DeleteHistory;
 import io.ruthven.protocol.command.Reason;
@@ -15,6 +16,7 @@ import io.ruthven.protocol.command.SetRetention;
 import io.ruthven.protocol.slice.SliceRetention;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.SliceStatus;
+import io.ruthven.simulator.cluster.FeedInterceptor;
 import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedReplica;
 import io.ruthven.simulator.cluster.SimulatedShardServer;
@@ -23,6 +25,8 @@ import io.ruthven.simulator.workload.SliceFileAudit;
 import io.ruthven.storage.sealed.SealedFileNames;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Ends of day, past cuts and the deletion of history on shard servers. The client compares every cut with the model. */
 class ShardedHistoryScenarioTest {
@@ -60,6 +64,23 @@ class ShardedHistoryScenarioTest {
         cluster.getShards().stream().skip(1).forEach(SimulatedShardServer::start);
 
         assertThat(cluster.awaitResult(scenario.client.createCut("new"))).isPresent();
+        assertThat(cluster.awaitResult(scenario.client.fetchCut(position))).isPresent();
+    }
+
+    /** All copies get the same wrong changes, and no marker precedes the position. */
+    @ParameterizedTest
+    @EnumSource(names = {"CASH", "ACCOUNT_NAME", "ROW_OF_ZEROS"})
+    void alteredFeedConfirmsNoPastCut(FeedInterceptor.Alteration alteration) {
+        scenario.commitFills(10);
+        long position = cluster.getModel().getPosition();
+        cluster.runFor(Duration.ofMillis(500));
+        cluster.getShards().forEach(server -> server.getFeedInterceptor().setAlteration(alteration));
+        scenario.submitCommand(new CreatePastCut("altered", position, true));
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.getShards()).anyMatch(server -> server.getFeedInterceptor().hasAltered());
+        assertThat(cluster.awaitResult(scenario.client.listCuts()).orElseThrow().value()).noneMatch(CutInfo::isConfirmed);
+        cluster.getShards().forEach(server -> server.getFeedInterceptor().setAlteration(null));
         assertThat(cluster.awaitResult(scenario.client.fetchCut(position))).isPresent();
     }
 

@@ -9,6 +9,8 @@ import io.ruthven.rows.cut.CutSource;
 import io.ruthven.state.booking.BookingReplay;
 import io.ruthven.state.booking.context.HistoryRecorder;
 import io.ruthven.state.catalog.LogState;
+import io.ruthven.state.catalog.ShardCatalog;
+import io.ruthven.state.feed.ChangeExtractor;
 import io.ruthven.state.history.HistoryCursor;
 import io.ruthven.state.prepare.RecordedBatch;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,7 @@ final class HistoryReplay {
     private final ReplicatedState state;
     private final AdminCommandHandler adminCommands;
     private final BookingReplay bookings;
+private final ChangeExtractor extractor = new ChangeExtractor();
 
     /** The last fill that ended a batch. The fast path of fills does not advance the log's position and time. */
     private long lastFillPosition;
@@ -46,7 +49,8 @@ final class HistoryReplay {
     /** The ledger that a genesis in the batch replaces is empty, so it declines the later fills of that batch. */
     void replayBatch(RecordedBatch batch) {
         bookings.replayBatch(batch, record -> replayEntry(HistoryRecorder.decodeEntry(record)));
-        int lastIndex = batch.getRecordCount() - 1;
+        updateChangeDigests(batch);
+int lastIndex = batch.getRecordCount() - 1;
         if (lastIndex >= 0 && batch.isFill(lastIndex)) {
             lastFillPosition = batch.getPosition(lastIndex);
             lastFillTimestampMicros = batch.getFillTimestampMicros(lastIndex);
@@ -70,6 +74,16 @@ final class HistoryReplay {
             adminCommands.replayCommand(PAST_CUT);
         }
         return state.createCutSource();
+    }
+
+    /** The copies of a past cut must agree with these digests too. */
+    private void updateChangeDigests(RecordedBatch batch) {
+        ShardCatalog shards = state.getCatalogs().findShards();
+        for (int index = 0; shards != null && index < batch.getRecordCount(); index++) {
+            if (batch.getPosition(index) > shards.getStartPosition()) {
+                extractor.extractChanges(batch.getRecord(index), shards.getChangeDigests());
+            }
+        }
     }
 
     private void replayEntry(@Nullable HistoryEntry entry) {

@@ -98,6 +98,11 @@ final class ReplicatedState {
     CutSource createCutSource(CutInfo cut) {
         EndOfDay endOfDay = cut.endOfDay();
         ReferenceCatalog reference = catalogs.getReference().copy();
+        ShardCatalog shards = catalogs.findShards();
+        long[] sliceDigests = new long[shards == null ? 0 : shards.getMap().getSliceCount()];
+        if (shards != null) {
+            RecentDigests.computeDigests(catalogs, shards, sliceDigests);
+        }
         return new CutSource(
                 cut,
                 catalogs.getCuts().getEndOfDayPositionBefore(endOfDay == null ? LocalDate.MAX : endOfDay.tradeDate()),
@@ -108,8 +113,7 @@ final class ReplicatedState {
                 catalogs.getMarks().findCutMarks(cut.marksVersion(), reference),
                 positions.takeSnapshot(),
                 () -> CutSplits.listEntries(reference),
-                catalogs.findShards() != null,
-                catalogs.getDigests().toArray());
+                sliceDigests, catalogs.getDigests().toArray());
     }
 
     static void checkVersion(Genesis genesis) {

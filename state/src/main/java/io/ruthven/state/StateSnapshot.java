@@ -95,6 +95,11 @@ public final class StateSnapshot implements AutoCloseable {
         positions.minimalCompletionStage().thenAccept(PositionSnapshot::close);
     }
 
+    /** Advances {@code input} from the start of a snapshot to its rows. */
+    public static void skipToRows(InputStream input) throws IOException {
+        input.skipNBytes(new ByteReader(input.readNBytes(Integer.BYTES)).readInt());
+    }
+
     static ReplicatedState readState(
             InputStream input, FillHistory history, PositionStore positions, Runnable onHistoryConfigured)
             throws IOException {

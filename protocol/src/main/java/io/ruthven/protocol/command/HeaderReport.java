@@ -10,24 +10,23 @@ import java.util.List;
 /**
  * One voter's pieces of the cut at {@code position} of a sharded cluster. Two equal reports confirm them.
  *
- * @param bucketDigests the row digests that the voter has rebuilt for a past cut, which has no marker; otherwise empty
+ * @param sliceDigests for a past cut, which has no marker, the sum of the row digest and the change digest that the voter
+ *     has rebuilt for each slice; otherwise empty
  */
 public record HeaderReport(
-        long position, int replicaId, PieceHash headerHash, PieceHash referenceHash, List<Long> bucketDigests)
+        long position, int replicaId, PieceHash headerHash, PieceHash referenceHash, List<Long> sliceDigests)
         implements Command {
     public HeaderReport {
         Fields.checkId("replica_id", replicaId);
-        if (!bucketDigests.isEmpty()) {
-            Fields.checkRange("digest count", bucketDigests.size(), Slices.BUCKET_COUNT, Slices.BUCKET_COUNT);
-        }
-        bucketDigests = List.copyOf(bucketDigests);
+        Fields.checkRange("digest count", sliceDigests.size(), 0, Slices.BUCKET_COUNT);
+sliceDigests = List.copyOf(sliceDigests);
     }
 
     public HeaderReport(long position, int replicaId, PieceHash headerHash, PieceHash referenceHash) {
         this(position, replicaId, headerHash, referenceHash, List.of());
     }
 
-    public HeaderReport withBucketDigests(long[] digests) {
+    public HeaderReport withSliceDigests(long[] digests) {
         return new HeaderReport(
                 position,
                 replicaId,
@@ -45,7 +44,7 @@ public record HeaderReport(
     public void encodeBody(ByteWriter writer) {
         headerHash.encode(writer.writeVarLong(position).writeVarLong(replicaId));
         referenceHash.encode(writer);
-        writer.writeList(bucketDigests, (digest, output) -> output.writeLong(digest));
+        writer.writeList(sliceDigests, (digest, output) -> output.writeLong(digest));
     }
 
     static HeaderReport decodeBody(ByteReader reader) {

@@ -9,11 +9,13 @@ import io.ruthven.protocol.cut.CutHeader;
 import io.ruthven.protocol.cut.CutSection;
 import io.ruthven.protocol.cut.SplitEntry;
 import io.ruthven.protocol.slice.Slices;
-import io.ruthven.rows.position.PositionSnapshot;
+import io.ruthven.rows.position.CutRows;
+import io.ruthven.rows.position.PackedRows;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param accounts likewise
  * @param attributes which only format 2 renders
  * @param splits lists the splits of format 2, on any thread
- * @param isSharded whether shard servers render the accounts and the rows
+ * @param sliceDigests the sum of each slice's row digest and change digest if shard servers render the slices; otherwise empty
  * @param bucketDigests the row digests that the rules have computed
  */
 public record CutSource(
@@ -38,9 +40,9 @@ public record CutSource(
         Collection<Account> accounts,
         AttributeTables attributes,
         @Nullable MarksVersion marks,
-        CompletionStage<PositionSnapshot> positions,
+        CompletionStage<? extends CutRows> positions,
         Supplier<List<SplitEntry>> splits,
-        boolean isSharded,
+        long[] sliceDigests,
         long[] bucketDigests) {
     private static final MarksVersion NO_MARKS = MarksVersion.ofChunks("", List.of(), List.of());
 
@@ -52,7 +54,7 @@ public record CutSource(
             Collection<Instrument> instruments,
             Collection<Account> accounts,
             @Nullable MarksVersion marks,
-            CompletionStage<PositionSnapshot> positions) {
+            CompletionStage<? extends CutRows> positions) {
         this(
                 info,
                 previousEndOfDayPosition,
@@ -62,12 +64,15 @@ public record CutSource(
                 AttributeTables.EMPTY,
                 marks,
                 positions,
-                List::of,
-                false,
+                List::of, new long[0],
                 new long[Slices.BUCKET_COUNT]);
     }
 
-    /** Returns the same state as a cut of {@code formatVersion}. */
+    public boolean isSharded() {
+return sliceDigests.length > 0;
+}
+
+/** Returns the same state as a cut of {@code formatVersion}. */
     public CutSource withFormat(int formatVersion) {
         CutInfo changed = new CutInfo(
                 info.position(),
@@ -88,9 +93,14 @@ public record CutSource(
                 attributes,
                 marks,
                 positions,
-                splits,
-                isSharded,
+                splits, sliceDigests,
                 bucketDigests);
+    }
+
+    /** Returns the same state with {@code rows} in place of its own, which the caller closes. */
+    public CutSource withRows(PackedRows rows) {
+        return new CutSource(info, previousEndOfDayPosition, sources, instruments, accounts, attributes, marks,
+                CompletableFuture.completedFuture(rows), splits, sliceDigests, rows.getBucketDigests());
     }
 
     MarksVersion getMarksOrEmpty() {
@@ -109,6 +119,6 @@ public record CutSource(
 
     /** Closes the position snapshot without rendering it. */
     public void discard() {
-        positions.thenAccept(PositionSnapshot::close);
+        positions.thenAccept(CutRows::close);
     }
 }

@@ -11,7 +11,7 @@ import io.ruthven.protocol.cut.CutHeader;
 import io.ruthven.protocol.cut.CutManifest;
 import io.ruthven.protocol.cut.CutPart;
 import io.ruthven.protocol.cut.CutSection;
-import io.ruthven.rows.position.PositionSnapshot;
+import io.ruthven.rows.position.CutRows;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -36,7 +36,7 @@ final class Format1Planner {
         this.renderer = renderer;
     }
 
-    RenderedCut planCut(CutSource source, PositionSnapshot rows, RenderJob job, Runnable expediter) {
+    RenderedCut planCut(CutSource source, CutRows rows, RenderJob job, Runnable expediter) {
         MarksVersion version = source.getMarksOrEmpty();
         int markCount = version.getMarkCount();
         CutHeader header = source.createHeader(Map.of(

@@ -15,7 +15,7 @@ import io.ruthven.protocol.cut.SplitEntry;
 import io.ruthven.protocol.slice.SlicePiece;
 import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.protocol.slice.SliceSummary;
-import io.ruthven.rows.position.PositionSnapshot;
+import io.ruthven.rows.position.CutRows;
 import io.ruthven.rows.section.IdSection;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +32,7 @@ final class Format2Planner {
         this.renderer = renderer;
     }
 
-    RenderedCut planCut(CutSource source, PositionSnapshot rows, RenderJob job, Runnable expediter) {
+    RenderedCut planCut(CutSource source, CutRows rows, RenderJob job, Runnable expediter) {
         CutHeader header = source.createHeader(Map.of());
         List<CompletableFuture<CutPart>> headerParts = new ArrayList<>();
         headerParts.add(CompletableFuture.completedFuture(header.toPiecePart()));

@@ -4,7 +4,7 @@ import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.cut.CutPart;
 import io.ruthven.protocol.cut.CutSection;
 import io.ruthven.protocol.cut.PartPool;
-import io.ruthven.rows.position.PositionSnapshot;
+import io.ruthven.rows.position.CutRows;
 import io.ruthven.rows.slice.SliceSnapshot;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,14 +55,14 @@ public final class PieceRenderer {
 
     /** Adds the tasks for {@code rows} to {@code job}, and returns the piece in which they follow {@code leadingParts}. */
     RenderedPiece planRows(
-            RenderJob job, List<CompletableFuture<CutPart>> leadingParts, PositionSnapshot rows, Runnable expediter) {
+            RenderJob job, List<CompletableFuture<CutPart>> leadingParts, CutRows rows, Runnable expediter) {
         RenderedPiece piece = planOpenRows(job, leadingParts, rows, expediter);
         piece.getContents().thenRun(rows::close);
         return piece;
     }
 
     private RenderedPiece planOpenRows(
-            RenderJob job, List<CompletableFuture<CutPart>> leadingParts, PositionSnapshot rows, Runnable expediter) {
+            RenderJob job, List<CompletableFuture<CutPart>> leadingParts, CutRows rows, Runnable expediter) {
         List<CompletableFuture<CutPart>> parts = new ArrayList<>(leadingParts);
         parts.addAll(job.addSection(CutSection.ROWS, Math.toIntExact(rows.getRowCount()), (firstRow, count, writer) -> {
             rows.encodeRows(firstRow, count, writer);

@@ -80,11 +80,6 @@ public final class RenderedCut {
                                 summaries));
     }
 
-    /** Requires format 2. The caller must not modify the result. */
-    public long[] getBucketDigests() {
-        return Objects.requireNonNull(digests).bucketDigests;
-    }
-
     /** Returns the whole cut, which is valid until {@link #release}. Fails for a sharded cut. */
     public CompletionStage<Cut> assembleCut() {
         return assembler.get();

@@ -57,12 +57,12 @@ public final class CheckpointRows {
         }
     }
 
-    static void read(InputStream input, PositionStore store) throws IOException {
+    static void readRows(InputStream input, RowSink sink, Runnable afterBlock) throws IOException {
         RowBatch rows = new RowBatch();
         ByteWriter buffer = new ByteWriter();
         for (ByteReader block = readBlock(input, buffer); block.hasRemaining(); block = readBlock(input, buffer)) {
-            decodeBlock(block, rows, store::restoreRow);
-            store.checkGrowth();
+            decodeBlock(block, rows, sink);
+            afterBlock.run();
         }
     }
 

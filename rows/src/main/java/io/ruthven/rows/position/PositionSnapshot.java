@@ -17,7 +17,7 @@ import java.util.function.ObjIntConsumer;
  * All rows at one log position, in key order whatever the shard count. Immutable and thread-safe. While it is open,
  * the first write to each page copies that page, so its owner closes it as soon as the last reader has finished.
  */
-public final class PositionSnapshot implements AutoCloseable {
+public final class PositionSnapshot implements CutRows {
     private final ShardSnapshot[] shards;
     private final long rowCount;
     private volatile boolean closed;
@@ -31,11 +31,12 @@ public final class PositionSnapshot implements AutoCloseable {
         rowCount = total;
     }
 
-    public long getRowCount() {
+    @Override
+public long getRowCount() {
         return rowCount;
     }
 
-    /** Returns the summary of these rows and of accounts whose terms add up to {@code accountDigest}, in constant time. */
+    @Override
     public SliceSummary getSummary(long accountDigest) {
         return sumSummaries(accountDigest, ShardSnapshot::summary);
     }
@@ -89,7 +90,8 @@ public final class PositionSnapshot implements AutoCloseable {
     }
 
     /** Appends the same rows as {@link #copyRows}, in the encoding of a cut. */
-    public void encodeRows(long firstRow, int count, ByteWriter output) {
+    @Override
+public void encodeRows(long firstRow, int count, ByteWriter output) {
         ChunkWriter chunk = new ChunkWriter(output, count);
         if (shards.length == 1) {
             Objects.checkFromIndexSize(firstRow, count, rowCount);

@@ -33,6 +33,7 @@ public final class PositionStore {
     private final Executor workers;
     private final AtomicBoolean isWakeUpRequested = new AtomicBoolean();
     private @Nullable LongConsumer growthCheck;
+private @Nullable RowOverlay overlay;
 
     /** {@code workers} drains the shards; {@code Runnable::run} gives a synchronous store. */
     public PositionStore(PositionSettings settings, Executor workers) {
@@ -41,10 +42,16 @@ public final class PositionStore {
         Arrays.setAll(shards, index -> new Shard(settings, workers, this::publishBatches));
     }
 
-    /** Adds the rows in exactly the bytes that {@link PositionSnapshot#writeTo} wrote, with any shard count. */
+    /** Adds the rows in exactly the bytes that {@link PositionSnapshot#writeTo} wrote, with any shard count. The table of a {@link RowOverlay} reads nothing. */
     public void readFrom(InputStream input) throws IOException {
-        CheckpointRows.read(input, this);
-    }
+        if (overlay == null) {
+CheckpointRows.readRows(input, this::restoreRow, this::checkGrowth);
+}
+}
+
+void setOverlay(RowOverlay owner) {
+overlay = owner;
+}
 
     /** Returns the approximate size of the rows in a cut, without the deltas that are still queued. Thread-safe. */
     public long getEncodedBytes() {
@@ -138,6 +145,11 @@ public final class PositionStore {
 
     /** Removes existing rows of one instrument, in constant time. {@code accountIds} is sorted and must not change. */
     public void removeRows(int instrumentId, int[] accountIds) {
+        if (overlay != null) {
+            overlay.addRemoval(instrumentId, accountIds);
+            // The table lacks the rows that have had no change.
+            Arrays.stream(accountIds).forEach(accountId -> addDelta(accountId, instrumentId, 0, 0, 0, 0));
+        }
         for (Shard shard : shards) {
             shard.submitMarker(table -> table.removeRows(
                     instrumentId,

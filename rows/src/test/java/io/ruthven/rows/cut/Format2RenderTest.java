@@ -3,6 +3,7 @@ package io.ruthven.rows.cut;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Attributes;
 import io.ruthven.protocol.command.CutInfo;
@@ -19,7 +20,6 @@ import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.cut.InstrumentEntry;
 import io.ruthven.protocol.cut.PartPool;
 import io.ruthven.protocol.cut.PieceSection;
-import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.cut.SectionWriter;
 import io.ruthven.protocol.cut.SplitEntry;
@@ -113,7 +113,7 @@ class Format2RenderTest {
             assertThat(pieces.headerHash()).isEqualTo(join(wholePieces.get(0).getHash()));
             assertThat(pieces.referenceHash()).isEqualTo(join(wholePieces.get(1).getHash()));
         });
-        assertThatThrownBy(() -> join(source.positions()).copyRows(0, 1, new RowBatch()))
+        assertThatThrownBy(() -> join(source.positions()).encodeRows(0, 1, new ByteWriter()))
                 .hasMessageContaining("closed");
     }
 
@@ -191,8 +191,7 @@ class Format2RenderTest {
                 AttributeTables.EMPTY,
                 MarksVersion.of("close", marks, RATES),
                 store.takeSnapshot(),
-                () -> SPLITS,
-                isSharded,
+                () -> SPLITS, new long[isSharded ? 1 : 0],
                 new long[256]);
     }
 

@@ -18,7 +18,8 @@ final class CachedCut {
     volatile long lastUsedNs;
     boolean renderStarted;
     boolean isRebuilt;
-    long renderEndMicros;
+    long[] sliceDigests = {};
+long renderEndMicros;
     long renderEndNs;
     private long commandMicros;
     private long renderStartMicros;

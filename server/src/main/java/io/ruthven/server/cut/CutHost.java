@@ -8,7 +8,6 @@ import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.rows.cut.CutSource;
-import io.ruthven.rows.cut.RenderedCut;
 import io.ruthven.state.catalog.HeaderHashes;
 import java.util.Collection;
 import java.util.Optional;
@@ -53,7 +52,7 @@ public interface CutHost {
     void reportChecksum(ChecksumReport report, CutHeader header);
 
     /** Proposes {@code report} until the header of its cut is confirmed or the cut is released. Idempotent. */
-    void reportHeader(HeaderReport report, RenderedCut cut);
+    void reportHeader(HeaderReport report, CutHeader header, long[] sliceDigests);
 
     /** Stops the replica if the hashes of {@code own} are not the {@code confirmed} ones. */
     void auditHeader(HeaderReport own, HeaderHashes confirmed);

@@ -197,7 +197,8 @@ public final class CutService {
             source.discard(); // The replica reloaded a checkpoint and applied the command again.
             return false;
         }
-        cut.recordStart(source.info().timestampMicros(), clock.getEpochMicros());
+        cut.sliceDigests = source.sliceDigests();
+cut.recordStart(source.info().timestampMicros(), clock.getEpochMicros());
         return true;
     }
 
@@ -265,7 +266,7 @@ public final class CutService {
                             ChecksumReport.Subject.CUT, cut.position, replicaId, whole.rowCount(), whole.checksum()),
                     cut.rendered.join().getHeader());
         } else if (cut.localResult instanceof RenderResult.VoterPieces pieces) {
-            host.reportHeader(createHeaderReport(cut.position, pieces), cut.rendered.join());
+            host.reportHeader(createHeaderReport(cut.position, pieces), cut.rendered.join().getHeader(), cut.sliceDigests);
         }
     }
 

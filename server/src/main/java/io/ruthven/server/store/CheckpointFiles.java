@@ -3,7 +3,10 @@ package io.ruthven.server.store;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.Bytes;
+import io.ruthven.rows.position.PackedRows;
+import io.ruthven.rows.position.PositionSnapshot;
 import io.ruthven.rows.position.PositionStore;
+import io.ruthven.rows.position.RowOverlay;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.StateSnapshot;
 import io.ruthven.state.history.FillHistory;
@@ -17,6 +20,7 @@ import io.ruthven.storage.sealed.SealedFileWriter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.function.LongConsumer;
 
 /** Reads and writes checkpoints: sealed files of a 4-byte length, a header and a state snapshot. Every method blocks. */
 record CheckpointFiles(DataDirectory directory, int requiredReportCount) {
@@ -58,6 +62,23 @@ record CheckpointFiles(DataDirectory directory, int requiredReportCount) {
                     StateMachine.restore(input, history, positions, requiredReportCount, onHistoryConfigured);
             input.skipToEnd();
             return state;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Does {@link RowOverlay#mergeRows} for the checkpoint at {@code position}. */
+    PackedRows mergeRows(long position, RowOverlay overlay, PositionSnapshot changes, LongConsumer growthCheck) {
+        try (SealedFile file = position == 0 ? null : SealedFile.open(directory, formatName(position))) {
+            if (file == null) {
+                return overlay.mergeRows(null, changes, growthCheck);
+            }
+            PayloadInputStream input = file.openStream(IoPacer.UNPACED);
+            readHeader(input);
+            StateSnapshot.skipToRows(input);
+            PackedRows rows = overlay.mergeRows(input, changes, growthCheck);
+            input.skipToEnd();
+            return rows;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

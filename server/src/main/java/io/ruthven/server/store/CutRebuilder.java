@@ -8,6 +8,7 @@ import io.ruthven.rows.cut.CutSource;
 import io.ruthven.rows.position.PositionSettings;
 import io.ruthven.rows.position.PositionSnapshot;
 import io.ruthven.rows.position.PositionStore;
+import io.ruthven.rows.position.RowOverlay;
 import io.ruthven.runtime.Platform;
 import io.ruthven.state.ReplayPipeline;
 import io.ruthven.state.StateMachine;
@@ -23,13 +24,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 
 /**
  * Recomputes old cuts and marks from a checkpoint and the history after it: one at a time from the disk, and beside that
- * one from the archive, which may be slow.
+ * one from the archive, which may be slow. Only the changed rows are in a table; see {@link RowOverlay}.
  */
 final class CutRebuilder {
     /** Each reader has one disk read in flight, and a log sync may queue behind all of them. */
@@ -59,8 +61,10 @@ final class CutRebuilder {
             CheckpointCatalog checkpoints,
             long position,
             CompletableFuture<Long> rowCount,
-            BiFunction<ReplayPipeline, StateMachine, CompletableFuture<T>> replay,
-            CompletableFuture<T> result) {}
+            Function<Rebuild, CompletableFuture<T>> replay, CompletableFuture<T> result) {}
+
+    /** One request in progress, from the state of the checkpoint at {@code basePosition}. */
+    private record Rebuild(RebuildQueue queue, RebuildMemory.Reservation reservation, RowOverlay overlay, StateMachine base, long basePosition) {}
 
     CutRebuilder(StoreEnvironment environment, CheckpointFiles checkpointFiles, Consumer<String> corruptionListener) {
         Platform platform = environment.platform();
@@ -94,21 +98,29 @@ final class CutRebuilder {
     /** Called on the sequencer, once the checkpoints of {@code state} are on disk. */
     CompletableFuture<CutSource> rebuildCut(LoadedState state, long position) {
         CutCatalog cuts = state.stateMachine().getCuts();
-        return enqueueRequest(
-                state,
-                position,
-                (pipeline, base) -> cuts.usesFillTime(position)
-                        ? pipeline.replayToCutWithFillTime(base, state.history(), position)
-                        : pipeline.replayToCut(base, state.history(), position));
+        return enqueueRequest(state, position, rebuild -> (cuts.usesFillTime(position)
+                        ? rebuild.queue.pipeline.replayToCutWithFillTime(rebuild.base, state.history(), position)
+                        : rebuild.queue.pipeline.replayToCut(rebuild.base, state.history(), position))
+                .thenComposeAsync(changed -> addBaseRows(rebuild, changed), rebuild.queue.executor));
     }
 
     CompletableFuture<List<RestoreMarks>> rebuildMarks(LoadedState state, long position, String name) {
-        return enqueueRequest(
-                state, position, (pipeline, base) -> pipeline.replayToMarks(base, state.history(), position, name));
+        return enqueueRequest(state, position, rebuild -> rebuild.queue.pipeline.replayToMarks(rebuild.base, state.history(), position, name));
     }
 
-    private <T> CompletableFuture<T> enqueueRequest(
-            LoadedState state, long position, BiFunction<ReplayPipeline, StateMachine, CompletableFuture<T>> replay) {
+    private CompletableFuture<CutSource> addBaseRows(Rebuild rebuild, CutSource changed) {
+        if (changed.isSharded()) {
+            return CompletableFuture.completedFuture(changed);
+        }
+        changed.discard();
+        return rebuild.base.getPositions().takeSnapshot().thenApplyAsync(snapshot -> {
+            try (snapshot) {
+                return changed.withRows(readCheckpoint(() -> checkpointFiles.mergeRows(rebuild.basePosition, rebuild.overlay, snapshot, rebuild.reservation::reserveCut)));
+            }
+        }, rebuild.queue.executor);
+    }
+
+    private <T> CompletableFuture<T> enqueueRequest(LoadedState state, long position, Function<Rebuild, CompletableFuture<T>> replay) {
         RebuildQueue queue = needsArchive(state, position) ? archiveQueue : localQueue;
         StateMachine live = state.stateMachine();
         CutCatalog cuts = live.getCuts();
@@ -139,8 +151,7 @@ final class CutRebuilder {
     private <T> void startRebuild(RebuildQueue queue, Request<T> request) {
         RebuildMemory.Reservation reservation = memory.createReservation(request.position);
         CompletableFuture<T> rebuild = request.rowCount
-                .thenApplyAsync(rowCount -> readBase(request, reservation.allocateTable(rowCount)), queue.executor)
-                .thenCompose(base -> request.replay.apply(queue.pipeline, base));
+                .thenApplyAsync(rowCount -> readBase(queue, request, reservation, rowCount), queue.executor).thenCompose(request.replay);
         var unused = rebuild.whenComplete((result, failure) -> queue.executor.execute(() -> {
             reservation.releaseHeap();
             environment.scheduleTask(POSITIONS_RETENTION_NS, localQueue.executor, reservation::discardTable);
@@ -148,10 +159,17 @@ final class CutRebuilder {
         }));
     }
 
-    private StateMachine readBase(Request<?> request, PositionStore positions) {
+    private Rebuild readBase(RebuildQueue queue, Request<?> request, RebuildMemory.Reservation reservation, long rowCount) {
+        PositionStore table = reservation.allocateTable(rowCount);
+        RowOverlay overlay = new RowOverlay(table);
         long position = request.checkpoints.getBaseCheckpoint(request.position);
+        StateMachine base = readCheckpoint(() -> checkpointFiles.readState(position, new InMemoryFillHistory(), table, () -> {}));
+        return new Rebuild(queue, reservation, overlay, base, position);
+    }
+
+    private <T> T readCheckpoint(Supplier<T> reader) {
         try {
-            return checkpointFiles.readState(position, new InMemoryFillHistory(), positions, () -> {});
+            return reader.get();
         } catch (CorruptFileException e) {
             // A report from a later task could follow the repair of the file. The history reports its own files.
             corruptionListener.accept(e.getFileName());

@@ -9,7 +9,7 @@ import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reserves the heap of the rebuilds in progress, and lends them their position tables. Thread-safe. */
+/** Reserves the heap of the rebuilds in progress, and lends them the tables for their changed rows. Thread-safe. */
 final class RebuildMemory {
     private static final int MAX_REACHED_ROW_COUNTS = 32;
 
@@ -19,7 +19,7 @@ final class RebuildMemory {
 
     private final Supplier<PositionStore> positionsFactory;
 
-    /** The row counts that the latest rebuilds reached beyond their estimates, by position, so that a repeat is refused at once. */
+    /** The numbers of changed rows that the latest rebuilds reached, by position, so that a repeat is refused at once. */
     private final Map<Long, Long> reachedRowCounts = new LinkedHashMap<>();
 
     /** Kept for the next rebuild, because the page faults of a new table would delay every thread that allocates. */
@@ -53,17 +53,19 @@ final class RebuildMemory {
         private final long position;
         private @Nullable PositionStore positions;
         private volatile long allocatedRowCount;
-        private long byteCount;
+        private long cutRowCount;
+private long byteCount;
 
         private Reservation(long position) {
             this.position = position;
         }
 
-        /** Returns an empty table. This method, and the table as it grows, throw {@link RequestFailedException} without free heap. */
+        /** Returns an empty table for a cut of {@code expectedRowCount} rows. This method, and the table as it grows, throw {@link RequestFailedException} without free heap. */
         PositionStore allocateTable(long expectedRowCount) {
             PositionStore table;
             synchronized (RebuildMemory.this) {
-                reserveHeap(Math.max(expectedRowCount, reachedRowCounts.getOrDefault(position, 0L)));
+                cutRowCount = expectedRowCount;
+reserveHeap(reachedRowCounts.getOrDefault(position, 0L));
                 table = positions != null ? positions : positionsFactory.get();
                 positions = table;
             }
@@ -92,6 +94,15 @@ final class RebuildMemory {
         }
 
         /** A retirement removes rows, so a past state may have any number more than the estimate. */
+        void reserveCut(long rowCount) {
+            synchronized (RebuildMemory.this) {
+                if (rowCount > cutRowCount) {
+                    cutRowCount = rowCount + rowCount / 4;
+                    reserveHeap(allocatedRowCount);
+                }
+            }
+        }
+
         private void reserveGrowth(long rowCount) {
             if (rowCount <= allocatedRowCount) {
                 return;
@@ -109,7 +120,7 @@ final class RebuildMemory {
         private void reserveHeap(long rowCount) {
             long otherBytes = reservedBytes - byteCount;
             long requiredBytes =
-                    Math.max(0, rowCount - allocatedRowCount) * TABLE_BYTES_PER_ROW + rowCount * CUT_BYTES_PER_ROW;
+                    Math.max(0, rowCount - allocatedRowCount) * TABLE_BYTES_PER_ROW + cutRowCount * CUT_BYTES_PER_ROW;
             if (!hasFreeBytes.test(requiredBytes + otherBytes)) {
                 discardTable();
                 throw new RequestFailedException(

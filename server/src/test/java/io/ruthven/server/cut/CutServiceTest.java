@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.CutInfo;
@@ -15,7 +16,6 @@ import io.ruthven.protocol.cut.CutPiece;
 import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.cut.PartPool;
 import io.ruthven.protocol.cut.PieceLayout;
-import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.slice.PieceHash;
 import io.ruthven.protocol.slice.SlicePiece;
 import io.ruthven.protocol.slice.SliceSummary;
@@ -30,7 +30,6 @@ import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.rows.cut.AttributeTables;
 import io.ruthven.rows.cut.CutRenderer;
 import io.ruthven.rows.cut.CutSource;
-import io.ruthven.rows.cut.RenderedCut;
 import io.ruthven.rows.position.PositionSettings;
 import io.ruthven.rows.position.PositionStore;
 import io.ruthven.runtime.Clock;
@@ -127,7 +126,7 @@ class CutServiceTest {
         assertThat(sources).hasSizeBetween(2, 99);
         for (CutSource source : sources) {
             assertThatThrownBy(() ->
-                            source.positions().toCompletableFuture().join().copyRows(0, 1, new RowBatch()))
+                            source.positions().toCompletableFuture().join().encodeRows(0, 1, new ByteWriter()))
                     .hasMessageContaining("closed");
         }
         assertThat(reports).isEmpty();
@@ -402,8 +401,7 @@ class CutServiceTest {
                 AttributeTables.EMPTY,
                 null,
                 store.takeSnapshot(),
-                List::of,
-                isSharded,
+                List::of, new long[isSharded ? 1 : 0],
                 new long[256]);
     }
 
@@ -503,7 +501,7 @@ class CutServiceTest {
         }
 
         @Override
-        public void reportHeader(HeaderReport report, RenderedCut cut) {
+        public void reportHeader(HeaderReport report, CutHeader header, long[] sliceDigests) {
             if (reportedPositions.add(report.position())) {
                 headerReports.add(report);
             }

@@ -16,16 +16,16 @@ class RebuildMemoryTest {
                 new RebuildMemory(() -> new PositionStore(PositionSettings.createSmall(1), Runnable::run));
         memory.setHeapCheck(byteCount -> byteCount <= 100_000);
         RebuildMemory.Reservation first = memory.createReservation(1);
-        PositionStore table = first.allocateTable(1000);
+        PositionStore table = first.allocateTable(5000);
 
         RebuildMemory.Reservation second = memory.createReservation(2);
-        assertThatThrownBy(() -> second.allocateTable(1000))
+        assertThatThrownBy(() -> second.allocateTable(5000))
                 .isInstanceOfSatisfying(
                         RequestFailedException.class,
                         failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.OVERLOADED));
         second.releaseHeap();
         first.releaseHeap();
 
-        assertThat(memory.createReservation(2).allocateTable(1000)).isSameAs(table);
+        assertThat(memory.createReservation(2).allocateTable(5000)).isSameAs(table);
     }
 }

@@ -77,11 +77,11 @@ public final class CutReports {
     public @Nullable CutReports withHeaderReport(HeaderReport report, int requiredReportCount) {
         PieceReports<HeaderHashes> next =
                 header.withReport(report.replicaId(), HeaderHashes.of(report), requiredReportCount);
-        PieceReports<SliceDigests> nextDigests = report.bucketDigests().isEmpty()
+        PieceReports<SliceDigests> nextDigests = report.sliceDigests().size() != slices.size()
                 ? sliceDigests
                 : sliceDigests.withReport(
                         report.replicaId(),
-                        SliceDigests.fromBuckets(report.bucketDigests(), slices.size()),
+                        SliceDigests.fromSums(report.sliceDigests()),
                         requiredReportCount);
         return next.equals(header) && nextDigests.equals(sliceDigests)
                 ? null

@@ -2,14 +2,13 @@ package io.ruthven.state.catalog;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
-import io.ruthven.protocol.slice.RowDigest;
 import io.ruthven.protocol.slice.SliceSummary;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
-/** The voters' row digest and change digest of each slice at one marker, with which a copy's report must agree. A past cut has no change digests. */
+/** The voters' row digest and change digest of each slice at one marker, with which a copy's report must agree. For a past cut {@code rowDigests} is empty, and each change digest includes the row digest. */
 public record SliceDigests(List<Long> rowDigests, List<Long> changeDigests) {
     static SliceDigests capture(BucketDigests rows, ShardCatalog shards) {
         int sliceCount = shards.getMap().getSliceCount();
@@ -22,26 +21,19 @@ public record SliceDigests(List<Long> rowDigests, List<Long> changeDigests) {
                         .toList());
     }
 
-    static SliceDigests fromBuckets(List<Long> bucketDigests, int sliceCount) {
-        long[] digests = bucketDigests.stream().mapToLong(digest -> digest).toArray();
-        return new SliceDigests(
-                IntStream.range(0, sliceCount)
-                        .mapToObj(slice -> RowDigest.sumBuckets(digests, slice, sliceCount))
-                        .toList(),
-                List.of());
+    static SliceDigests fromSums(List<Long> sums) {
+        return new SliceDigests(List.of(), sums);
     }
 
     /** Returns whether each of {@code entries} has its slice's row digest, and their change digests sum to {@code changeDigest}. */
     <T> boolean matchesReport(
             List<T> entries, ToIntFunction<T> slice, Function<T, SliceSummary> summary, long changeDigest) {
-        return entries.stream()
-                        .allMatch(entry -> summary.apply(entry).rowDigest() == rowDigests.get(slice.applyAsInt(entry)))
-                && (changeDigests.isEmpty()
-                        || entries.stream()
-                                        .mapToInt(slice)
-                                        .mapToLong(changeDigests::get)
-                                        .sum()
-                                == changeDigest);
+        long expectedSum = entries.stream().mapToInt(slice).mapToLong(changeDigests::get).sum();
+        if (rowDigests.isEmpty()) {
+            return entries.stream().map(summary).mapToLong(SliceSummary::rowDigest).sum() + changeDigest == expectedSum;
+        }
+        return changeDigest == expectedSum
+                && entries.stream().allMatch(entry -> summary.apply(entry).rowDigest() == rowDigests.get(slice.applyAsInt(entry)));
     }
 
     void encode(ByteWriter writer) {

@@ -51,13 +51,13 @@ public final class ChecksumAudit {
         }
     }
 
-    /** The caller compares {@code own} with the confirmed hashes, which may have to be read from the history. A past cut also logs {@code description} and {@code bucketDigests}. */
-    public void reportHeader(HeaderReport own, DescribeCut description, long[] bucketDigests) {
+    /** The caller compares {@code own} with the confirmed hashes, which may have to be read from the history. A past cut also logs {@code description} and {@code sliceDigests}. */
+    public void reportHeader(HeaderReport own, DescribeCut description, long[] sliceDigests) {
         if (unconfirmedHeaders.add(own)) {
             proposeWhileNeeded(
                     () -> keepIfUnconfirmed(own),
                     () -> applier.getState().getCuts().isRecentPastCut(own.position())
-                            ? new Command[] {description, own.withBucketDigests(bucketDigests)}
+                            ? new Command[] {description, own.withSliceDigests(sliceDigests)}
                             : new Command[] {own},
                     FIRST_RETRY_DELAY_NS);
         }

@@ -12,7 +12,6 @@ import io.ruthven.protocol.wire.ReadBarrier;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.rows.cut.CutSource;
-import io.ruthven.rows.cut.RenderedCut;
 import io.ruthven.server.cut.CutHost;
 import io.ruthven.server.sequencer.apply.Applier;
 import io.ruthven.server.sequencer.apply.ChecksumAudit;
@@ -143,8 +142,8 @@ public record CutLookup(
     }
 
     @Override
-    public void reportHeader(HeaderReport report, RenderedCut cut) {
-        audit.reportHeader(report, describeCut(cut.getHeader()), cut.getBucketDigests());
+    public void reportHeader(HeaderReport report, CutHeader header, long[] sliceDigests) {
+        audit.reportHeader(report, describeCut(header), sliceDigests);
     }
 
     @Override
