@@ -78,8 +78,10 @@ class ShardedHistoryScenarioTest {
         scenario.submitCommand(new CreatePastCut("altered", position, true));
         cluster.runFor(Duration.ofSeconds(1));
 
-        assertThat(cluster.getShards()).anyMatch(server -> server.getFeedInterceptor().hasAltered());
-        assertThat(cluster.awaitResult(scenario.client.listCuts()).orElseThrow().value()).noneMatch(CutInfo::isConfirmed);
+        assertThat(cluster.getShards())
+                .anyMatch(server -> server.getFeedInterceptor().hasAltered());
+        assertThat(cluster.awaitResult(scenario.client.listCuts()).orElseThrow().value())
+                .noneMatch(CutInfo::isConfirmed);
         cluster.getShards().forEach(server -> server.getFeedInterceptor().setAlteration(null));
         assertThat(cluster.awaitResult(scenario.client.fetchCut(position))).isPresent();
     }
@@ -156,12 +158,19 @@ class ShardedHistoryScenarioTest {
         cluster.runFor(Duration.ofSeconds(2));
         assertThat(audit.readStatus(0).stablePosition()).isZero();
 
-        assertThat(cluster.getReplicas()).allSatisfy(replica -> assertThat(replica.getDisk().listFiles(SealedFileNames.HISTORY)).hasSizeGreaterThanOrEqualTo(5));
+        assertThat(cluster.getReplicas())
+                .allSatisfy(replica -> assertThat(replica.getDisk().listFiles(SealedFileNames.HISTORY))
+                        .hasSizeGreaterThanOrEqualTo(5));
         cluster.getShards().forEach(SimulatedShardServer::start);
         audit.awaitDurableFiles();
         scenario.submitCommand(new Checkpoint());
-        cluster.runUntil("the archive to take the stable history", () -> cluster.getReplicas().stream()
-                .allMatch(replica -> replica.getDisk().listFiles(SealedFileNames.HISTORY).size() < 5));
+        cluster.runUntil(
+                "the archive to take the stable history",
+                () -> cluster.getReplicas().stream()
+                        .allMatch(replica -> replica.getDisk()
+                                        .listFiles(SealedFileNames.HISTORY)
+                                        .size()
+                                < 5));
     }
 
     @Test

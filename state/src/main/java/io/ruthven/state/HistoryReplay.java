@@ -26,7 +26,7 @@ final class HistoryReplay {
     private final ReplicatedState state;
     private final AdminCommandHandler adminCommands;
     private final BookingReplay bookings;
-private final ChangeExtractor extractor = new ChangeExtractor();
+    private final ChangeExtractor extractor = new ChangeExtractor();
 
     /** The last fill that ended a batch. The fast path of fills does not advance the log's position and time. */
     private long lastFillPosition;
@@ -50,7 +50,7 @@ private final ChangeExtractor extractor = new ChangeExtractor();
     void replayBatch(RecordedBatch batch) {
         bookings.replayBatch(batch, record -> replayEntry(HistoryRecorder.decodeEntry(record)));
         updateChangeDigests(batch);
-int lastIndex = batch.getRecordCount() - 1;
+        int lastIndex = batch.getRecordCount() - 1;
         if (lastIndex >= 0 && batch.isFill(lastIndex)) {
             lastFillPosition = batch.getPosition(lastIndex);
             lastFillTimestampMicros = batch.getFillTimestampMicros(lastIndex);

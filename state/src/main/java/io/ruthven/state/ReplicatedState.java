@@ -113,7 +113,8 @@ final class ReplicatedState {
                 catalogs.getMarks().findCutMarks(cut.marksVersion(), reference),
                 positions.takeSnapshot(),
                 () -> CutSplits.listEntries(reference),
-                sliceDigests, catalogs.getDigests().toArray());
+                sliceDigests,
+                catalogs.getDigests().toArray());
     }
 
     static void checkVersion(Genesis genesis) {

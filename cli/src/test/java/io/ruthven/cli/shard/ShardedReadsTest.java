@@ -193,6 +193,21 @@ class ShardedReadsTest {
     }
 
     @Test
+    void httpTakesAPastCut() {
+        long position = sharded.runJson("cut", "create", "--output", directory.resolve("later.cut"))
+                        .get("position")
+                        .asLong()
+                + 1;
+
+        JsonNode past = JsonMapper.shared()
+                .readTree(sendRequest(sharded, LEARNER_ID, false, "/v1/cuts", "{\"at_position\": " + position + "}")
+                        .body());
+
+        assertThat(past.get("position").asLong()).isEqualTo(position);
+        assertThat(past.get("row_count").asInt()).isEqualTo(ACCOUNT_COUNT + 1);
+    }
+
+    @Test
     void httpDownloadsACutOfFormat2FromAnUnshardedCluster() {
         Path file = directory.resolve("unsharded.cut");
         JsonNode created = unsharded.runJson("cut", "create", "--cut-format=2", "--output", file);

@@ -19,7 +19,7 @@ public record HeaderReport(
     public HeaderReport {
         Fields.checkId("replica_id", replicaId);
         Fields.checkRange("digest count", sliceDigests.size(), 0, Slices.BUCKET_COUNT);
-sliceDigests = List.copyOf(sliceDigests);
+        sliceDigests = List.copyOf(sliceDigests);
     }
 
     public HeaderReport(long position, int replicaId, PieceHash headerHash, PieceHash referenceHash) {

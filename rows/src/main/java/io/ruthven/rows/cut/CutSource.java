@@ -64,15 +64,16 @@ public record CutSource(
                 AttributeTables.EMPTY,
                 marks,
                 positions,
-                List::of, new long[0],
+                List::of,
+                new long[0],
                 new long[Slices.BUCKET_COUNT]);
     }
 
     public boolean isSharded() {
-return sliceDigests.length > 0;
-}
+        return sliceDigests.length > 0;
+    }
 
-/** Returns the same state as a cut of {@code formatVersion}. */
+    /** Returns the same state as a cut of {@code formatVersion}. */
     public CutSource withFormat(int formatVersion) {
         CutInfo changed = new CutInfo(
                 info.position(),
@@ -93,14 +94,25 @@ return sliceDigests.length > 0;
                 attributes,
                 marks,
                 positions,
-                splits, sliceDigests,
+                splits,
+                sliceDigests,
                 bucketDigests);
     }
 
     /** Returns the same state with {@code rows} in place of its own, which the caller closes. */
     public CutSource withRows(PackedRows rows) {
-        return new CutSource(info, previousEndOfDayPosition, sources, instruments, accounts, attributes, marks,
-                CompletableFuture.completedFuture(rows), splits, sliceDigests, rows.getBucketDigests());
+        return new CutSource(
+                info,
+                previousEndOfDayPosition,
+                sources,
+                instruments,
+                accounts,
+                attributes,
+                marks,
+                CompletableFuture.completedFuture(rows),
+                splits,
+                sliceDigests,
+                rows.getBucketDigests());
     }
 
     MarksVersion getMarksOrEmpty() {

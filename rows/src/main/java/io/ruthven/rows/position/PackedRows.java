@@ -39,13 +39,18 @@ public final class PackedRows implements CutRows {
 
     @Override
     public SliceSummary getSummary(long accountDigest) {
-        return new SliceSummary(rowCount, RowDigest.sumBuckets(bucketDigests, 0, 1), RowDigest.addTerms(membershipDigest, accountDigest));
+        return new SliceSummary(
+                rowCount,
+                RowDigest.sumBuckets(bucketDigests, 0, 1),
+                RowDigest.addTerms(membershipDigest, accountDigest));
     }
 
     @Override
     public void encodeRows(long firstRow, int count, ByteWriter output) {
-        if (firstRow % RowCodec.CHUNK_ROW_COUNT != 0 || count != Math.min(RowCodec.CHUNK_ROW_COUNT, rowCount - firstRow)) {
-            throw new IllegalArgumentException("firstRow " + firstRow + " and count " + count + " are not one part of " + rowCount + " rows");
+        if (firstRow % RowCodec.CHUNK_ROW_COUNT != 0
+                || count != Math.min(RowCodec.CHUNK_ROW_COUNT, rowCount - firstRow)) {
+            throw new IllegalArgumentException(
+                    "firstRow " + firstRow + " and count " + count + " are not one part of " + rowCount + " rows");
         }
         byte[] chunk = Objects.requireNonNull(takeChunk((int) (firstRow / RowCodec.CHUNK_ROW_COUNT)));
         output.writeRaw(chunk, 0, chunk.length);
@@ -59,7 +64,8 @@ public final class PackedRows implements CutRows {
     /** Requires ascending keys. */
     void addRow(long key, long quantity, long cashHigh, long cashLow) {
         int bucket = Slices.getBucket(RowKey.getAccountId(key));
-        bucketDigests[bucket] = RowDigest.addTerms(bucketDigests[bucket], RowDigest.computeRowTerm(key, quantity, cashHigh, cashLow));
+        bucketDigests[bucket] =
+                RowDigest.addTerms(bucketDigests[bucket], RowDigest.computeRowTerm(key, quantity, cashHigh, cashLow));
         membershipDigest = RowDigest.addTerms(membershipDigest, RowDigest.computeMembershipTerm(key));
         pendingRows.addRow(key, quantity, cashHigh, cashLow);
         if (pendingRows.getRowCount() == RowCodec.CHUNK_ROW_COUNT) {

@@ -32,7 +32,7 @@ public final class PositionSnapshot implements CutRows {
     }
 
     @Override
-public long getRowCount() {
+    public long getRowCount() {
         return rowCount;
     }
 
@@ -91,7 +91,7 @@ public long getRowCount() {
 
     /** Appends the same rows as {@link #copyRows}, in the encoding of a cut. */
     @Override
-public void encodeRows(long firstRow, int count, ByteWriter output) {
+    public void encodeRows(long firstRow, int count, ByteWriter output) {
         ChunkWriter chunk = new ChunkWriter(output, count);
         if (shards.length == 1) {
             Objects.checkFromIndexSize(firstRow, count, rowCount);

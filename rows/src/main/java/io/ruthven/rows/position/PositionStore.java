@@ -33,7 +33,7 @@ public final class PositionStore {
     private final Executor workers;
     private final AtomicBoolean isWakeUpRequested = new AtomicBoolean();
     private @Nullable LongConsumer growthCheck;
-private @Nullable RowOverlay overlay;
+    private @Nullable RowOverlay overlay;
 
     /** {@code workers} drains the shards; {@code Runnable::run} gives a synchronous store. */
     public PositionStore(PositionSettings settings, Executor workers) {
@@ -45,13 +45,13 @@ private @Nullable RowOverlay overlay;
     /** Adds the rows in exactly the bytes that {@link PositionSnapshot#writeTo} wrote, with any shard count. The table of a {@link RowOverlay} reads nothing. */
     public void readFrom(InputStream input) throws IOException {
         if (overlay == null) {
-CheckpointRows.readRows(input, this::restoreRow, this::checkGrowth);
-}
-}
+            CheckpointRows.readRows(input, this::restoreRow, this::checkGrowth);
+        }
+    }
 
-void setOverlay(RowOverlay owner) {
-overlay = owner;
-}
+    void setOverlay(RowOverlay owner) {
+        overlay = owner;
+    }
 
     /** Returns the approximate size of the rows in a cut, without the deltas that are still queued. Thread-safe. */
     public long getEncodedBytes() {

@@ -37,15 +37,20 @@ public final class RowOverlay {
      * @param changes a snapshot of the table
      * @param growthCheck receives the growing row count, and may throw to end the merge
      */
-    public PackedRows mergeRows(@Nullable InputStream checkpointRows, PositionSnapshot changes, LongConsumer growthCheck) throws IOException {
+    public PackedRows mergeRows(
+            @Nullable InputStream checkpointRows, PositionSnapshot changes, LongConsumer growthCheck)
+            throws IOException {
         PackedRows result = new PackedRows(growthCheck);
         Merge merge = new Merge(changes, result);
         if (checkpointRows != null) {
-            CheckpointRows.readRows(checkpointRows, (rows, row, dates) -> {
-                if (!isRemoved(rows.getAccountId(row), rows.getInstrumentId(row))) {
-                    merge.addBaseRow(rows, row);
-                }
-            }, () -> {});
+            CheckpointRows.readRows(
+                    checkpointRows,
+                    (rows, row, dates) -> {
+                        if (!isRemoved(rows.getAccountId(row), rows.getInstrumentId(row))) {
+                            merge.addBaseRow(rows, row);
+                        }
+                    },
+                    () -> {});
         }
         merge.addChangesBelow(Long.MAX_VALUE);
         result.endChunk();
@@ -59,7 +64,8 @@ public final class RowOverlay {
 
     private boolean isRemoved(int accountId, int instrumentId) {
         return instrumentsWithRemovals.containsId(instrumentId)
-                && Objects.requireNonNull(removals.get(instrumentId)).stream().anyMatch(accountIds -> Arrays.binarySearch(accountIds, accountId) >= 0);
+                && Objects.requireNonNull(removals.get(instrumentId)).stream()
+                        .anyMatch(accountIds -> Arrays.binarySearch(accountIds, accountId) >= 0);
     }
 
     /** A cursor over the changes that follows the rows of the checkpoint. */
@@ -88,7 +94,11 @@ public final class RowOverlay {
             }
             long cashLow = rows.getCashLow(row) + batch.getCashLow(index);
             long carry = Long.compareUnsigned(cashLow, rows.getCashLow(row)) < 0 ? 1 : 0;
-            result.addRow(key, rows.getQuantity(row) + batch.getQuantity(index), rows.getCashHigh(row) + batch.getCashHigh(index) + carry, cashLow);
+            result.addRow(
+                    key,
+                    rows.getQuantity(row) + batch.getQuantity(index),
+                    rows.getCashHigh(row) + batch.getCashHigh(index) + carry,
+                    cashLow);
             advance();
         }
 

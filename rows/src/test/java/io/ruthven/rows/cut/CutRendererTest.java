@@ -116,7 +116,8 @@ class CutRendererTest {
         CutSource source = createSource(createStore(2, 10));
         renderCut(renderer, source);
 
-        PositionSnapshot snapshot = (PositionSnapshot) source.positions().toCompletableFuture().join();
+        PositionSnapshot snapshot =
+                (PositionSnapshot) source.positions().toCompletableFuture().join();
         assertThatThrownBy(() -> snapshot.copyRows(0, 1, new RowBatch())).hasMessageContaining("closed");
     }
 

@@ -191,7 +191,8 @@ class Format2RenderTest {
                 AttributeTables.EMPTY,
                 MarksVersion.of("close", marks, RATES),
                 store.takeSnapshot(),
-                () -> SPLITS, new long[isSharded ? 1 : 0],
+                () -> SPLITS,
+                new long[isSharded ? 1 : 0],
                 new long[256]);
     }
 

@@ -39,7 +39,10 @@ class RowOverlayTest {
         }
         assertThat(changes.countRows()).isLessThanOrEqualTo(changeCount);
 
-        PackedRows actual = overlay.mergeRows(new ByteArrayInputStream(checkpoint.toByteArray()), changes.takeSnapshot().join(), rowCount -> {});
+        PackedRows actual = overlay.mergeRows(
+                new ByteArrayInputStream(checkpoint.toByteArray()),
+                changes.takeSnapshot().join(),
+                rowCount -> {});
 
         PositionSnapshot snapshot = expected.takeSnapshot().join();
         assertThat(actual.getSummary(5)).isEqualTo(snapshot.recomputeSummary(5));
@@ -50,11 +53,14 @@ class RowOverlayTest {
         return new PositionStore(PositionSettings.createSmall(2), Runnable::run);
     }
 
-    private static void addRandomDeltas(SplittableRandom random, int accountCount, int deltaCount, List<PositionStore> tables) {
+    private static void addRandomDeltas(
+            SplittableRandom random, int accountCount, int deltaCount, List<PositionStore> tables) {
         for (int index = 0; index < deltaCount; index++) {
             int accountId = 1 + random.nextInt(accountCount);
             int instrumentId = 1 + random.nextInt(INSTRUMENT_COUNT);
-            long[] amounts = random.longs(3).map(amount -> amount >> (random.nextInt(2) * 60)).toArray();
+            long[] amounts = random.longs(3)
+                    .map(amount -> amount >> (random.nextInt(2) * 60))
+                    .toArray();
             tables.forEach(table -> table.addDelta(accountId, instrumentId, 1, amounts[0], amounts[1], amounts[2]));
         }
     }

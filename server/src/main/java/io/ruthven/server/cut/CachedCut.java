@@ -19,7 +19,7 @@ final class CachedCut {
     boolean renderStarted;
     boolean isRebuilt;
     long[] sliceDigests = {};
-long renderEndMicros;
+    long renderEndMicros;
     long renderEndNs;
     private long commandMicros;
     private long renderStartMicros;

@@ -198,7 +198,7 @@ public final class CutService {
             return false;
         }
         cut.sliceDigests = source.sliceDigests();
-cut.recordStart(source.info().timestampMicros(), clock.getEpochMicros());
+        cut.recordStart(source.info().timestampMicros(), clock.getEpochMicros());
         return true;
     }
 
@@ -266,7 +266,10 @@ cut.recordStart(source.info().timestampMicros(), clock.getEpochMicros());
                             ChecksumReport.Subject.CUT, cut.position, replicaId, whole.rowCount(), whole.checksum()),
                     cut.rendered.join().getHeader());
         } else if (cut.localResult instanceof RenderResult.VoterPieces pieces) {
-            host.reportHeader(createHeaderReport(cut.position, pieces), cut.rendered.join().getHeader(), cut.sliceDigests);
+            host.reportHeader(
+                    createHeaderReport(cut.position, pieces),
+                    cut.rendered.join().getHeader(),
+                    cut.sliceDigests);
         }
     }
 

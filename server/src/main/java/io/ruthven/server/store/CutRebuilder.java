@@ -61,10 +61,16 @@ final class CutRebuilder {
             CheckpointCatalog checkpoints,
             long position,
             CompletableFuture<Long> rowCount,
-            Function<Rebuild, CompletableFuture<T>> replay, CompletableFuture<T> result) {}
+            Function<Rebuild, CompletableFuture<T>> replay,
+            CompletableFuture<T> result) {}
 
     /** One request in progress, from the state of the checkpoint at {@code basePosition}. */
-    private record Rebuild(RebuildQueue queue, RebuildMemory.Reservation reservation, RowOverlay overlay, StateMachine base, long basePosition) {}
+    private record Rebuild(
+            RebuildQueue queue,
+            RebuildMemory.Reservation reservation,
+            RowOverlay overlay,
+            StateMachine base,
+            long basePosition) {}
 
     CutRebuilder(StoreEnvironment environment, CheckpointFiles checkpointFiles, Consumer<String> corruptionListener) {
         Platform platform = environment.platform();
@@ -98,14 +104,21 @@ final class CutRebuilder {
     /** Called on the sequencer, once the checkpoints of {@code state} are on disk. */
     CompletableFuture<CutSource> rebuildCut(LoadedState state, long position) {
         CutCatalog cuts = state.stateMachine().getCuts();
-        return enqueueRequest(state, position, rebuild -> (cuts.usesFillTime(position)
-                        ? rebuild.queue.pipeline.replayToCutWithFillTime(rebuild.base, state.history(), position)
-                        : rebuild.queue.pipeline.replayToCut(rebuild.base, state.history(), position))
-                .thenComposeAsync(changed -> addBaseRows(rebuild, changed), rebuild.queue.executor));
+        return enqueueRequest(
+                state,
+                position,
+                rebuild -> (cuts.usesFillTime(position)
+                                ? rebuild.queue.pipeline.replayToCutWithFillTime(
+                                        rebuild.base, state.history(), position)
+                                : rebuild.queue.pipeline.replayToCut(rebuild.base, state.history(), position))
+                        .thenComposeAsync(changed -> addBaseRows(rebuild, changed), rebuild.queue.executor));
     }
 
     CompletableFuture<List<RestoreMarks>> rebuildMarks(LoadedState state, long position, String name) {
-        return enqueueRequest(state, position, rebuild -> rebuild.queue.pipeline.replayToMarks(rebuild.base, state.history(), position, name));
+        return enqueueRequest(
+                state,
+                position,
+                rebuild -> rebuild.queue.pipeline.replayToMarks(rebuild.base, state.history(), position, name));
     }
 
     private CompletableFuture<CutSource> addBaseRows(Rebuild rebuild, CutSource changed) {
@@ -113,14 +126,24 @@ final class CutRebuilder {
             return CompletableFuture.completedFuture(changed);
         }
         changed.discard();
-        return rebuild.base.getPositions().takeSnapshot().thenApplyAsync(snapshot -> {
-            try (snapshot) {
-                return changed.withRows(readCheckpoint(() -> checkpointFiles.mergeRows(rebuild.basePosition, rebuild.overlay, snapshot, rebuild.reservation::reserveCut)));
-            }
-        }, rebuild.queue.executor);
+        return rebuild.base
+                .getPositions()
+                .takeSnapshot()
+                .thenApplyAsync(
+                        snapshot -> {
+                            try (snapshot) {
+                                return changed.withRows(readCheckpoint(() -> checkpointFiles.mergeRows(
+                                        rebuild.basePosition,
+                                        rebuild.overlay,
+                                        snapshot,
+                                        rebuild.reservation::reserveCut)));
+                            }
+                        },
+                        rebuild.queue.executor);
     }
 
-    private <T> CompletableFuture<T> enqueueRequest(LoadedState state, long position, Function<Rebuild, CompletableFuture<T>> replay) {
+    private <T> CompletableFuture<T> enqueueRequest(
+            LoadedState state, long position, Function<Rebuild, CompletableFuture<T>> replay) {
         RebuildQueue queue = needsArchive(state, position) ? archiveQueue : localQueue;
         StateMachine live = state.stateMachine();
         CutCatalog cuts = live.getCuts();
@@ -151,7 +174,8 @@ final class CutRebuilder {
     private <T> void startRebuild(RebuildQueue queue, Request<T> request) {
         RebuildMemory.Reservation reservation = memory.createReservation(request.position);
         CompletableFuture<T> rebuild = request.rowCount
-                .thenApplyAsync(rowCount -> readBase(queue, request, reservation, rowCount), queue.executor).thenCompose(request.replay);
+                .thenApplyAsync(rowCount -> readBase(queue, request, reservation, rowCount), queue.executor)
+                .thenCompose(request.replay);
         var unused = rebuild.whenComplete((result, failure) -> queue.executor.execute(() -> {
             reservation.releaseHeap();
             environment.scheduleTask(POSITIONS_RETENTION_NS, localQueue.executor, reservation::discardTable);
@@ -159,11 +183,13 @@ final class CutRebuilder {
         }));
     }
 
-    private Rebuild readBase(RebuildQueue queue, Request<?> request, RebuildMemory.Reservation reservation, long rowCount) {
+    private Rebuild readBase(
+            RebuildQueue queue, Request<?> request, RebuildMemory.Reservation reservation, long rowCount) {
         PositionStore table = reservation.allocateTable(rowCount);
         RowOverlay overlay = new RowOverlay(table);
         long position = request.checkpoints.getBaseCheckpoint(request.position);
-        StateMachine base = readCheckpoint(() -> checkpointFiles.readState(position, new InMemoryFillHistory(), table, () -> {}));
+        StateMachine base =
+                readCheckpoint(() -> checkpointFiles.readState(position, new InMemoryFillHistory(), table, () -> {}));
         return new Rebuild(queue, reservation, overlay, base, position);
     }
 

@@ -54,7 +54,7 @@ final class RebuildMemory {
         private @Nullable PositionStore positions;
         private volatile long allocatedRowCount;
         private long cutRowCount;
-private long byteCount;
+        private long byteCount;
 
         private Reservation(long position) {
             this.position = position;
@@ -65,7 +65,7 @@ private long byteCount;
             PositionStore table;
             synchronized (RebuildMemory.this) {
                 cutRowCount = expectedRowCount;
-reserveHeap(reachedRowCounts.getOrDefault(position, 0L));
+                reserveHeap(reachedRowCounts.getOrDefault(position, 0L));
                 table = positions != null ? positions : positionsFactory.get();
                 positions = table;
             }

@@ -401,7 +401,8 @@ class CutServiceTest {
                 AttributeTables.EMPTY,
                 null,
                 store.takeSnapshot(),
-                List::of, new long[isSharded ? 1 : 0],
+                List::of,
+                new long[isSharded ? 1 : 0],
                 new long[256]);
     }
 

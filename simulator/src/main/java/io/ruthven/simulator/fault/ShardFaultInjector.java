@@ -29,7 +29,13 @@ public final class ShardFaultInjector {
 
     private static final long MAX_CLOCK_JUMP_NS = 20_000_000_000L;
 
-private static final Set<ShardFault> DISK_FAULTS = Set.of(ShardFault.SHARD_EMPTY_DISK, ShardFault.SHARD_OLD_DISK, ShardFault.SHARD_DAMAGED_FILE, ShardFault.SHARD_CLONE, ShardFault.SHARD_LOSS, ShardFault.DOMAIN_LOSS);
+    private static final Set<ShardFault> DISK_FAULTS = Set.of(
+            ShardFault.SHARD_EMPTY_DISK,
+            ShardFault.SHARD_OLD_DISK,
+            ShardFault.SHARD_DAMAGED_FILE,
+            ShardFault.SHARD_CLONE,
+            ShardFault.SHARD_LOSS,
+            ShardFault.DOMAIN_LOSS);
 
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
@@ -52,7 +58,7 @@ private static final Set<ShardFault> DISK_FAULTS = Set.of(ShardFault.SHARD_EMPTY
         network = cluster.getNetwork();
         administrator = cluster.startClient(ClientSettings.DEFAULT).getUncheckedClient();
         undos = new UndoSchedule(scheduler);
-unreliableServers = cluster.getShards();
+        unreliableServers = cluster.getShards();
         enabledFaults = Stream.generate(() -> scheduler.drawElement(List.of(ShardFault.values())))
                 .limit(random.nextInt(1, 8))
                 .toList();
@@ -61,7 +67,8 @@ unreliableServers = cluster.getShards();
 
     /** Keeps the faults of disks within one failure domain, which is what rows without a history are promised to survive. */
     public void confineDiskFaults() {
-        unreliableServers = cluster.listShards(scheduler.drawElement(cluster.getShards()).getFailureDomain());
+        unreliableServers =
+                cluster.listShards(scheduler.drawElement(cluster.getShards()).getFailureDomain());
     }
 
     public void start() {
@@ -111,8 +118,9 @@ unreliableServers = cluster.getShards();
                 return;
             }
             ShardFault fault = scheduler.drawElement(enabledFaults);
-            SimulatedShardServer target = scheduler.drawElement(DISK_FAULTS.contains(fault) ? unreliableServers : cluster.getShards());
-long durationNs = random.nextLong(50_000_000L << random.nextInt(6));
+            SimulatedShardServer target =
+                    scheduler.drawElement(DISK_FAULTS.contains(fault) ? unreliableServers : cluster.getShards());
+            long durationNs = random.nextLong(50_000_000L << random.nextInt(6));
             cluster.getTrace()
                     .printEvent(() ->
                             "FAULT " + fault + " at " + target.getHost() + " for " + durationNs / 1_000_000 + " ms");

@@ -243,12 +243,7 @@ public final class Catalogs {
         }
         deleteHistory(findExpiredPosition());
         removeObsoleteReports();
-        checkpoints.addCheckpoint(
-                log,
-                maxEpochDay,
-                cuts,
-                closedDates,
-                shards == null ? null : shards.getDurability());
+        checkpoints.addCheckpoint(log, maxEpochDay, cuts, closedDates, shards == null ? null : shards.getDurability());
         int evictableCount = cuts.estimateEvictableCount() + marks.getRecentCount();
         if (evictableCount >= Math.min(MAX_EVICTION_COUNT, MIN_EVICTION_COUNT + stored.getRecordCount() / 4)
                 || cuts.hasManyClosedDates(closedDates)) {

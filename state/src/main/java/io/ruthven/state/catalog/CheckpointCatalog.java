@@ -137,13 +137,14 @@ public final class CheckpointCatalog {
     }
 
     /** {@code slices} is null without shard servers. */
-    void addCheckpoint(LogState log, int maxEpochDay, CutCatalog cuts, ClosedDates closedDates, @Nullable SliceDurability slices) {
+    void addCheckpoint(
+            LogState log, int maxEpochDay, CutCatalog cuts, ClosedDates closedDates, @Nullable SliceDurability slices) {
         long previousPosition = getBaseCheckpoint(log.getPosition());
         // A replay cannot repeat the upgrade to version 3 either.
         boolean followsUpgrade = log.getVersion3Position() > log.getActivationPosition()
                 && previousPosition == log.getVersion3Position() + 1;
         boolean canStartHistory = slices != null && slices.canStartHistory(previousPosition);
-if (!followsUpgrade && !canStartHistory && isRedundant(previousPosition)) {
+        if (!followsUpgrade && !canStartHistory && isRedundant(previousPosition)) {
             checkpoints = checkpoints.remove(previousPosition);
         }
         for (Entry entry : entries.values()) {
@@ -156,8 +157,10 @@ if (!followsUpgrade && !canStartHistory && isRedundant(previousPosition)) {
         putSegment(added.toSegment());
         retainCheckpoint(added.position(), log.getTimestampMicros(), cuts);
         removeDeletedFiles(closedDates);
-        // Only the files in the file list may leave the voters' disks for the archive, and the rows need the unstable history.
-        long evictablePosition = Math.min(closedDates.archivedPosition(), slices == null ? Long.MAX_VALUE : slices.getStablePosition());
+        // Only the files in the file list may leave the voters' disks for the archive, and the rows need the unstable
+        // history.
+        long evictablePosition =
+                Math.min(closedDates.archivedPosition(), slices == null ? Long.MAX_VALUE : slices.getStablePosition());
         stored = stored.update(added.position(), evictFiles(evictablePosition), deletionPosition);
     }
 
@@ -323,7 +326,7 @@ if (!followsUpgrade && !canStartHistory && isRedundant(previousPosition)) {
 
     /** Removes and returns the archived files before the last checkpoint up to {@code maxPosition}, which {@link #isRedundant} may need. */
     private List<StoredFile> evictFiles(long maxPosition) {
-RetainedCheckpoint lastArchived = checkpoints.getFloor(maxPosition);
+        RetainedCheckpoint lastArchived = checkpoints.getFloor(maxPosition);
         long endPosition = lastArchived == null ? 0 : lastArchived.position();
         List<StoredFile> files = new ArrayList<>();
         for (RetainedCheckpoint checkpoint : checkpoints.values()) {

@@ -80,9 +80,7 @@ public final class CutReports {
         PieceReports<SliceDigests> nextDigests = report.sliceDigests().size() != slices.size()
                 ? sliceDigests
                 : sliceDigests.withReport(
-                        report.replicaId(),
-                        SliceDigests.fromSums(report.sliceDigests()),
-                        requiredReportCount);
+                        report.replicaId(), SliceDigests.fromSums(report.sliceDigests()), requiredReportCount);
         return next.equals(header) && nextDigests.equals(sliceDigests)
                 ? null
                 : new CutReports(position, nextDigests, next, slices);

@@ -28,12 +28,19 @@ public record SliceDigests(List<Long> rowDigests, List<Long> changeDigests) {
     /** Returns whether each of {@code entries} has its slice's row digest, and their change digests sum to {@code changeDigest}. */
     <T> boolean matchesReport(
             List<T> entries, ToIntFunction<T> slice, Function<T, SliceSummary> summary, long changeDigest) {
-        long expectedSum = entries.stream().mapToInt(slice).mapToLong(changeDigests::get).sum();
+        long expectedSum =
+                entries.stream().mapToInt(slice).mapToLong(changeDigests::get).sum();
         if (rowDigests.isEmpty()) {
-            return entries.stream().map(summary).mapToLong(SliceSummary::rowDigest).sum() + changeDigest == expectedSum;
+            return entries.stream()
+                                    .map(summary)
+                                    .mapToLong(SliceSummary::rowDigest)
+                                    .sum()
+                            + changeDigest
+                    == expectedSum;
         }
         return changeDigest == expectedSum
-                && entries.stream().allMatch(entry -> summary.apply(entry).rowDigest() == rowDigests.get(slice.applyAsInt(entry)));
+                && entries.stream()
+                        .allMatch(entry -> summary.apply(entry).rowDigest() == rowDigests.get(slice.applyAsInt(entry)));
     }
 
     void encode(ByteWriter writer) {

@@ -2,6 +2,7 @@ package io.ruthven.tables.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ruthven.cli.local.LocalCluster;
 import io.ruthven.cli.testing.CommandResult;
 import io.ruthven.protocol.Sha256;
 import io.ruthven.tables.store.ObjectStore;
@@ -82,6 +83,53 @@ class S3JobsTest {
         assertThat(book.publishSuccessfully(cuts, "--keep=1")).isLessThan(lostPosition);
         assertThat(Book.queryDuckDb("SELECT " + Book.COLUMNS + " FROM '" + cuts + "/position=*/*.parquet'"))
                 .isEqualTo(backedUpRows);
+    }
+
+    @Test
+    void shardServerRestoresFromItsOwnSlicesAlone() throws Exception {
+        book.close();
+        book = Book.startSharded(directory);
+        Path original = directory.resolve("original.cut");
+        long position = book.cluster
+                .runJson("cut", "create", "--output", original)
+                .get("position")
+                .asLong();
+        book.runCommand("backup", "--output-directory", url).assertExitStatus(0);
+        LocalCluster cluster = book.cluster.getCluster();
+        cluster.stop();
+        for (int id : cluster.getReplicaIds()) {
+            Files.move(cluster.getReplica(id).getDataDirectory(), directory.resolve("lost-" + id));
+        }
+
+        String clusterId = book.runCommand(
+                        "restore",
+                        url,
+                        "--id=1",
+                        "--data-directory",
+                        cluster.getReplica(1).getDataDirectory())
+                .assertExitStatus(0)
+                .getJson()
+                .get("cluster_id")
+                .asString();
+        for (int id : cluster.getShardIds()) {
+            assertThat(book.runCommand(
+                                    "restore",
+                                    url,
+                                    "--id",
+                                    id,
+                                    "--cluster-id",
+                                    clusterId,
+                                    "--data-directory",
+                                    cluster.getReplica(id).getDataDirectory())
+                            .assertExitStatus(0)
+                            .err())
+                    .contains("/slices/")
+                    .doesNotContain("/history/");
+        }
+        cluster.start();
+
+        book.cluster.runJson("cut", "get", position, "--output", directory.resolve("restored.cut"));
+        assertThat(directory.resolve("restored.cut")).hasSameBinaryContentAs(original);
     }
 
     @Test
