@@ -9,7 +9,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-_LAUNCHER = Path(__file__).parents[3] / "bin" / "ruthven"
+LAUNCHER = Path(__file__).parents[3] / "bin" / "ruthven"
 
 
 class LocalCluster:
@@ -19,7 +19,7 @@ class LocalCluster:
 
     def run_command(self, *arguments: object) -> Any:
         environment = {**os.environ, "RUTHVEN_CONFIG": str(self.config_file)}
-        command = [str(_LAUNCHER), *map(str, arguments), "--json"]
+        command = [str(LAUNCHER), *map(str, arguments), "--json"]
         result = subprocess.run(command, env=environment, stdout=subprocess.PIPE, text=True, timeout=300)
         assert result.returncode == 0, result.stdout
         return json.loads(result.stdout)

@@ -54,6 +54,18 @@
       <source>${project.basedir}/../target/ruthven-client-${project.version}-all.jar</source>
       <outputDirectory>client</outputDirectory>
     </file>
+    <!-- The same jar in the layout of a Maven repository. -->
+    <file>
+      <source>${project.basedir}/../target/ruthven-client-${project.version}-all.jar</source>
+      <outputDirectory>client/maven/io/ruthven/ruthven-client/${project.version}</outputDirectory>
+      <destName>ruthven-client-${project.version}.jar</destName>
+    </file>
+    <file>
+      <source>${project.basedir}/../client/src/main/artifact/pom.xml</source>
+      <outputDirectory>client/maven/io/ruthven/ruthven-client/${project.version}</outputDirectory>
+      <destName>ruthven-client-${project.version}.pom</destName>
+      <filtered>true</filtered>
+    </file>
   </files>
   <dependencySets>
     <dependencySet>

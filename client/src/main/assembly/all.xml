@@ -12,9 +12,22 @@
       <outputDirectory>META-INF</outputDirectory>
     </file>
   </files>
+  <fileSets>
+    <!-- Tools take a jar's coordinates from its POM, so it has only this one. -->
+    <fileSet>
+      <directory>src/main/artifact</directory>
+      <outputDirectory>META-INF/maven/io.ruthven/ruthven-client</outputDirectory>
+      <filtered>true</filtered>
+    </fileSet>
+  </fileSets>
   <dependencySets>
     <dependencySet>
       <unpack>true</unpack>
+      <unpackOptions>
+        <excludes>
+          <exclude>META-INF/maven/**</exclude>
+        </excludes>
+      </unpackOptions>
       <excludes>
         <!-- Annotations are optional at compile time and at run time, and a gateway may have its own version. -->
         <exclude>org.jspecify:jspecify</exclude>

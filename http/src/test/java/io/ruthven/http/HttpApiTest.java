@@ -388,6 +388,17 @@ class HttpApiTest {
     }
 
     @Test
+    void exportsEveryMetricThatTheDashboardUses() throws Exception {
+        gateway.postJson(1, "/v1/fills", formatBody(formatFill("dashboard", 3, ""))).getJson();
+        String metrics = reader.sendRequest(cluster.waitForLeader(), "/metrics").body();
+        assertThat(Pattern.compile("\\b(ruthven|process)_\\w+")
+                        .matcher(Files.readString(Path.of("../deploy/grafana-dashboard.json")))
+                        .results())
+                .isNotEmpty()
+                .allSatisfy(name -> assertThat(metrics).containsPattern("\n" + name.group() + "[{ ]"));
+    }
+
+    @Test
     void exportsEveryMetricThatAlertRulesUse() throws Exception {
         gateway.postJson(1, "/v1/fills", formatBody(formatFill("f", 3, ""))).getJson();
         String metrics = reader.sendRequest(cluster.waitForLeader(), "/metrics").body();

@@ -18,6 +18,10 @@ import io.ruthven.storage.file.DiskDirectory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import io.ruthven.protocol.wire.ReplicaStatus;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,8 +29,14 @@ import org.slf4j.LoggerFactory;
 public final class ShardProcess extends ServerProcess {
     private static final Logger LOG = LoggerFactory.getLogger(ShardProcess.class);
 
+    private @Nullable ShardServer server;
+
     private ShardProcess(ClusterConfig config, Path dataDirectory) {
         super(config, dataDirectory);
+    }
+
+    public CompletableFuture<ReplicaStatus> getStatus() {
+        return Objects.requireNonNull(server).getStatus();
     }
 
     /** Does {@link SliceRewind#moveForeignFiles} for a stopped shard server, with its credential. */
@@ -56,7 +66,7 @@ public final class ShardProcess extends ServerProcess {
         ShardSettings settings = ShardSettings.parse(config.getServerSettings(), coreCount);
         ShardProcess process = new ShardProcess(config, dataDirectory);
         try {
-            var unused = new ShardServer(
+            process.server = new ShardServer(
                     shardId,
                     config,
                     settings,

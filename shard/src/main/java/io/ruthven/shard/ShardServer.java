@@ -103,6 +103,11 @@ public final class ShardServer {
         return identity.incarnation();
     }
 
+    /** Thread-safe. */
+    public CompletableFuture<ReplicaStatus> getStatus() {
+        return CompletableFuture.supplyAsync(this::createStatus, loop);
+    }
+
     private void startService(Registration.Outcome outcome) {
         LOG.info(
                 "Registered with {} of {} slices; {}",

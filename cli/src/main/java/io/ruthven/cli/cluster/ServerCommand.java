@@ -5,6 +5,11 @@ import io.ruthven.cli.framework.ConfigFileCommand;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.client.config.ClusterProperties;
 import io.ruthven.http.HttpService;
+import io.ruthven.http.ProbeServer;
+import io.ruthven.client.config.ReplicaAddress;
+import java.net.InetSocketAddress;
+import io.ruthven.cli.framework.UsageException;
+
 import io.ruthven.http.ReplicaMetrics;
 import io.ruthven.server.process.ReplicaProcess;
 import io.ruthven.server.process.ServerProcess;
@@ -38,6 +43,12 @@ public final class ServerCommand extends ConfigFileCommand {
             description = "Created if it does not exist.")
     private Path dataDirectory;
 
+    @Option(
+            names = "--probe-address",
+            paramLabel = "HOST:PORT",
+            description = "Answer /health and /ready there with a status code only, without TLS or credentials.")
+    private @Nullable String probeAddress;
+
     /** Set for the replicas of a temporary cluster, so that they do not outlive a killed demo, benchmark or test. */
     @Option(names = "--parent-pid", hidden = true)
     private @Nullable Long parentPid;
@@ -48,18 +59,31 @@ public final class ServerCommand extends ConfigFileCommand {
 
     @Override
     protected ExitStatus runCommand() throws IOException {
+        InetSocketAddress probes = parseProbeAddress();
         if (ClusterProperties.readFile(configFile).topology().hasShard(replicaId)) {
-            awaitExit(startProcess(() -> ShardProcess.start(configFile, replicaId, dataDirectory, coreCount)));
+            ShardProcess shard = startProcess(() -> ShardProcess.start(configFile, replicaId, dataDirectory, coreCount));
+            try (ProbeServer ignored = probes == null ? null : new ProbeServer(probes, shard::getStatus)) {
+                awaitExit(shard);
+            }
             return ExitStatus.SUCCESS;
         }
         ReplicaMetrics metrics = new ReplicaMetrics();
         ReplicaProcess process =
                 startProcess(() -> ReplicaProcess.start(configFile, replicaId, dataDirectory, metrics));
-        try (HttpService ignored = HttpService.start(replicaId, process, metrics, dataDirectory)) {
+        try (HttpService ignored = HttpService.start(replicaId, process, metrics, dataDirectory);
+ ProbeServer ignoredProbes = probes == null ? null : new ProbeServer(probes, process.getReplica()::getStatus)) {
             process.startWarmUp(ReplicaMetrics::new);
             awaitExit(process);
         }
         return ExitStatus.SUCCESS;
+    }
+
+    private @Nullable InetSocketAddress parseProbeAddress() {
+        try {
+            return probeAddress == null ? null : ReplicaAddress.parseAddress(probeAddress);
+        } catch (IllegalArgumentException e) {
+            throw new UsageException("--probe-address '" + probeAddress + "': " + e.getMessage());
+        }
     }
 
     private static <T extends ServerProcess> T startProcess(Supplier<T> starter) {
