@@ -85,6 +85,9 @@ final class AdminCommandHandler {
 
     /** Records forms that readers of release 0.2.0 decode: an update as its whole definition, a deletion without its flag. */
     Result applyAndRecord(Command command, String principal) {
+        if (!RecordLimit.fitsRecord(command)) {
+            return Result.ofRejected(Reason.MALFORMED);
+        }
         if (command instanceof DeleteHistory deletion) {
             return recordResult(new DeleteHistory(deletion.position()), applyCommand(deletion), principal);
         }
