@@ -56,8 +56,7 @@ public final class ProbeServer implements AutoCloseable {
             requestTimeNs = System.nanoTime();
             status = statusSource.get().orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS);
         }
-        var unused = status
-                .thenApply(current -> path.equals("/health") || isReady(current))
+        var unused = status.thenApply(current -> path.equals("/health") || isReady(current))
                 .exceptionally(failure -> false)
                 .thenAccept(isUp ->
                         sendStatus(exchange, isUp ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE));
@@ -69,7 +68,9 @@ public final class ProbeServer implements AutoCloseable {
 
     private static String findPath(Exchange exchange) {
         try {
-            return exchange.getMethod().equals("GET") ? String.valueOf(exchange.parseUri().getRawPath()) : "";
+            return exchange.getMethod().equals("GET")
+                    ? String.valueOf(exchange.parseUri().getRawPath())
+                    : "";
         } catch (IllegalArgumentException e) {
             return "";
         }

@@ -389,7 +389,8 @@ class HttpApiTest {
 
     @Test
     void exportsEveryMetricThatTheDashboardUses() throws Exception {
-        gateway.postJson(1, "/v1/fills", formatBody(formatFill("dashboard", 3, ""))).getJson();
+        gateway.postJson(1, "/v1/fills", formatBody(formatFill("dashboard", 3, "")))
+                .getJson();
         String metrics = reader.sendRequest(cluster.waitForLeader(), "/metrics").body();
         assertThat(Pattern.compile("\\b(ruthven|process)_\\w+")
                         .matcher(Files.readString(Path.of("../deploy/grafana-dashboard.json")))

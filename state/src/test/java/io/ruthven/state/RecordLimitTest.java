@@ -40,7 +40,11 @@ class RecordLimitTest {
         Result.ofApplied(Long.MAX_VALUE).encode(overhead);
         int digestBytes = FeedEvent.isMarkerType(type) ? Slices.BUCKET_COUNT * Long.BYTES : 0;
 
-        assertThat(overhead.getLength() + RecordLimit.getMaxCommandBytes(type) + Attributes.MAX_NAME_COUNT + EMPTY_TAIL_BYTES + digestBytes)
+        assertThat(overhead.getLength()
+                        + RecordLimit.getMaxCommandBytes(type)
+                        + Attributes.MAX_NAME_COUNT
+                        + EMPTY_TAIL_BYTES
+                        + digestBytes)
                 .isLessThanOrEqualTo(FillHistory.MAX_RECORD_BYTES);
     }
 
@@ -62,7 +66,9 @@ class RecordLimitTest {
         commands.add(accounts.takeCommand());
         commands.add(new CreateCut(LONGEST_NAME, LONGEST_NAME));
         commands.add(new MarkRead(1, new Selection.Rows("d".repeat(MarkRead.MAX_DESK_BYTES), 1, true)));
-        commands.add(new MarkRead(1, new Selection.Accounts(List.of("k".repeat(MarkRead.MAX_KEY_BYTES - 2)), Selection.Accounts.Scope.ALL)));
+        commands.add(new MarkRead(
+                1,
+                new Selection.Accounts(List.of("k".repeat(MarkRead.MAX_KEY_BYTES - 2)), Selection.Accounts.Scope.ALL)));
 
         assertThat(commands).allMatch(RecordLimit::fitsRecord);
     }

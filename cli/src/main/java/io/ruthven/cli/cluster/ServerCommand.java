@@ -3,18 +3,17 @@ package io.ruthven.cli.cluster;
 import ch.qos.logback.classic.Logger;
 import io.ruthven.cli.framework.ConfigFileCommand;
 import io.ruthven.cli.framework.ExitStatus;
+import io.ruthven.cli.framework.UsageException;
 import io.ruthven.client.config.ClusterProperties;
+import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.http.HttpService;
 import io.ruthven.http.ProbeServer;
-import io.ruthven.client.config.ReplicaAddress;
-import java.net.InetSocketAddress;
-import io.ruthven.cli.framework.UsageException;
-
 import io.ruthven.http.ReplicaMetrics;
 import io.ruthven.server.process.ReplicaProcess;
 import io.ruthven.server.process.ServerProcess;
 import io.ruthven.shard.ShardProcess;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -61,7 +60,8 @@ public final class ServerCommand extends ConfigFileCommand {
     protected ExitStatus runCommand() throws IOException {
         InetSocketAddress probes = parseProbeAddress();
         if (ClusterProperties.readFile(configFile).topology().hasShard(replicaId)) {
-            ShardProcess shard = startProcess(() -> ShardProcess.start(configFile, replicaId, dataDirectory, coreCount));
+            ShardProcess shard =
+                    startProcess(() -> ShardProcess.start(configFile, replicaId, dataDirectory, coreCount));
             try (ProbeServer ignored = probes == null ? null : new ProbeServer(probes, shard::getStatus)) {
                 awaitExit(shard);
             }
@@ -71,7 +71,8 @@ public final class ServerCommand extends ConfigFileCommand {
         ReplicaProcess process =
                 startProcess(() -> ReplicaProcess.start(configFile, replicaId, dataDirectory, metrics));
         try (HttpService ignored = HttpService.start(replicaId, process, metrics, dataDirectory);
- ProbeServer ignoredProbes = probes == null ? null : new ProbeServer(probes, process.getReplica()::getStatus)) {
+                ProbeServer ignoredProbes =
+                        probes == null ? null : new ProbeServer(probes, process.getReplica()::getStatus)) {
             process.startWarmUp(ReplicaMetrics::new);
             awaitExit(process);
         }
