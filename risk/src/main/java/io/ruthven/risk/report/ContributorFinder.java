@@ -42,10 +42,10 @@ final class ContributorFinder {
                 exposedValue = exposedValues[instrument];
                 exposedValues[instrument] = 0;
             }
-            double weight = netQuantities[instrument] * matrix.factors[instrument];
+            double weight = netQuantities[instrument] * matrix.getFactor(instrument);
             netQuantities[instrument] = 0;
             matrix.offerContribution(
-                    negatedLosses, instrument, weight, matrix.seriesIndexes[instrument], exposedValue, tail);
+                    negatedLosses, instrument, weight, matrix.getSeriesIndex(instrument), exposedValue, tail);
         });
         List<Contributor> contributors = new ArrayList<>();
         for (int rank = 0; rank < negatedLosses.getCount() && negatedLosses.getValue(rank) < 0; rank++) {

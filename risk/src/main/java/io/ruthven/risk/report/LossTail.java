@@ -12,9 +12,17 @@ final class LossTail {
         }
     }
 
+    /** Above this many candidates, insertion is faster than comparing each pair. */
+    private static final int MAX_RANKED_COUNT = 24;
+
     private final Size varSize;
     private final Size shortfallSize;
     private final LowestValues worst;
+
+    // The scratch memory of the seeded selection.
+    private int[] candidates = {};
+    private final double[] candidateProfits = new double[MAX_RANKED_COUNT];
+    private final int[] ranks = new int[MAX_RANKED_COUNT];
 
     LossTail(Size varSize, Size shortfallSize) {
         this.varSize = varSize;
@@ -33,6 +41,60 @@ final class LossTail {
         for (int scenario = 0; scenario < profits.length; scenario++) {
             worst.offerValue(profits[scenario], scenario);
         }
+    }
+
+    /**
+     * Does the same, with few unpredictable branches. {@code seeds} has {@link #getLength} distinct scenarios from
+     * {@code seedOffset} on, of which the highest profit is therefore a bound on the tail.
+     */
+    void selectWorst(double[] profits, int[] seeds, int seedOffset) {
+        double bound = profits[seeds[seedOffset]];
+        for (int offset = 1; offset < getLength(); offset++) {
+            bound = Math.max(bound, profits[seeds[seedOffset + offset]]);
+        }
+        if (candidates.length <= profits.length) {
+            candidates = new int[profits.length + 1];
+        }
+        int[] indexes = candidates;
+        int count = 0;
+        for (int scenario = 0; scenario < profits.length; scenario++) {
+            indexes[count] = scenario;
+            count += 1 - isLess(bound, profits[scenario]);
+        }
+        if (count < getLength() || !Double.isFinite(bound)) {
+            selectWorst(profits);
+        } else if (count <= MAX_RANKED_COUNT) {
+            rankCandidates(profits, count);
+        } else {
+            worst.clear();
+            for (int candidate = 0; candidate < count; candidate++) {
+                worst.offerValue(profits[indexes[candidate]], indexes[candidate]);
+            }
+        }
+    }
+
+    int getLength() {
+        return worst.getCapacity();
+    }
+
+    private void rankCandidates(double[] profits, int count) {
+        for (int later = 0; later < count; later++) {
+            double profit = profits[candidates[later]];
+            int rank = later;
+            for (int earlier = 0; earlier < later; earlier++) {
+                int precedes = isLess(profit, candidateProfits[earlier]);
+                ranks[earlier] += precedes;
+                rank -= precedes;
+            }
+            candidateProfits[later] = profit;
+            ranks[later] = rank;
+        }
+        worst.setRanked(candidateProfits, candidates, ranks, count);
+    }
+
+    /** Returns 1 or 0. The difference of two finite values is zero only if they are equal, and a sum is never -0.0. */
+    private static int isLess(double first, double second) {
+        return (int) (Double.doubleToRawLongBits(first - second) >>> 63);
     }
 
     /** Returns the (floor(k) + 1)-th worst loss. Subtracting from zero, unlike negating, never yields -0.0. */

@@ -2,6 +2,7 @@ package io.ruthven.risk.report;
 
 /** Keeps the indexes of the lowest few values offered, in ascending order of value. Of equal values the earlier wins. */
 final class LowestValues {
+    private final int capacity;
     private final double[] values;
     private final int[] indexes;
     private int count;
@@ -9,8 +10,25 @@ final class LowestValues {
 
     /** {@code capacity} must be positive. */
     LowestValues(int capacity) {
-        values = new double[capacity];
-        indexes = new int[capacity];
+        this.capacity = capacity;
+        // The last element receives what setRanked discards.
+        values = new double[capacity + 1];
+        indexes = new int[capacity + 1];
+    }
+
+    /** Replaces the contents with the lowest of {@code rankedCount} values, which must fill the capacity. */
+    void setRanked(double[] rankedValues, int[] rankedIndexes, int[] ranks, int rankedCount) {
+        for (int offset = 0; offset < rankedCount; offset++) {
+            int rank = Math.min(ranks[offset], capacity);
+            values[rank] = rankedValues[offset];
+            indexes[rank] = rankedIndexes[offset];
+        }
+        count = capacity;
+        threshold = values[count - 1];
+    }
+
+    int getCapacity() {
+        return capacity;
     }
 
     void clear() {
@@ -22,7 +40,7 @@ final class LowestValues {
         if (value >= threshold) {
             return;
         }
-        count = Math.min(count + 1, values.length);
+        count = Math.min(count + 1, capacity);
         int rank = count - 1;
         for (; rank > 0 && value < values[rank - 1]; rank--) {
             values[rank] = values[rank - 1];
@@ -30,7 +48,7 @@ final class LowestValues {
         }
         values[rank] = value;
         indexes[rank] = index;
-        if (count == values.length) {
+        if (count == capacity) {
             threshold = values[count - 1];
         }
     }

@@ -59,6 +59,7 @@ public final class RiskCalculator {
     private final Memo<SeriesIndex> seriesIndexes = new Memo<>();
     private final Memo<ScenarioDates> defaultDates = new Memo<>();
     private final Memo<ScenarioSet> scenarioSets = new Memo<>();
+    private final Memo<TailSeeds> tailSeeds = new Memo<>();
     private final Memo<ScenarioMatrix> matrices = new Memo<>();
     private final AtomicLong marksGeneration = new AtomicLong();
 
@@ -175,12 +176,14 @@ public final class RiskCalculator {
             ScenarioSet scenarios = scenarioSets.getValue(
                     List.of(seriesIndex, cutDates, basis.dates),
                     () -> new ScenarioSet(seriesIndex, cutDates, basis.dates));
+            TailSeeds seeds = tailSeeds.getValue(List.of(scenarios), () -> new TailSeeds(scenarios, settings));
             ScenarioMatrix matrix = matrices.getValue(
                     List.of(scenarios, basis.currency, TableCache.identifyMarks(cut), marksGeneration.get()),
                     () -> new ScenarioMatrix(
                             instruments,
                             new Prices(TableCache.decodeMarks(cut), rates, basis.currency),
                             scenarios,
+                            seeds,
                             settings.constantRateCurrencies()));
             return new RowPass(cut, matrix, accounts, selection, settings, retainsRows);
         }

@@ -15,6 +15,10 @@ final class RowEvaluator {
     private int firstRow;
     private double[] weights = {};
     private int[] seriesIndexes = {};
+ private long[] quantityWords = {};
+ private long[] cashWords = {};
+ private int[] sourceSeriesIndexes = {};
+ private double[] profitBounds = {};
 
     /** False if no loaded row lacks an input. */
     private boolean mayLackInput;
@@ -30,17 +34,27 @@ final class RowEvaluator {
         if (weights.length < end - start) {
             weights = new double[end - start];
             seriesIndexes = new int[end - start];
+ quantityWords = new long[end - start];
+ cashWords = new long[end - start];
+ sourceSeriesIndexes = new int[end - start];
+ profitBounds = new double[end - start];
         }
         boolean lacksInput = false;
         for (int row = start; row < end; row++) {
             int instrument = source.instrumentIndexes[row];
             long quantity = source.quantities[row];
-            int series = quantity == 0 ? ScenarioMatrix.ZERO_SERIES : matrix.seriesIndexes[instrument];
-            weights[row - start] = quantity * matrix.factors[instrument];
+            int series = quantity == 0 ? ScenarioMatrix.ZERO_SERIES : matrix.getSeriesIndex(instrument);
+            weights[row - start] = quantity * matrix.getFactor(instrument);
+ quantityWords[row - start] = matrix.getQuantityWord(instrument);
+ cashWords[row - start] = matrix.getCashWord(instrument);
             seriesIndexes[row - start] = series;
+ sourceSeriesIndexes[row - start] = matrix.getSourceSeriesIndex(instrument);
             lacksInput |= series == ScenarioMatrix.ZERO_SERIES && lacksInput(row);
         }
         mayLackInput = lacksInput;
+        for (int offset = 0; offset < end - start; offset++) {
+            profitBounds[offset] = Math.abs(weights[offset]) * matrix.magnitudeBounds[seriesIndexes[offset]];
+        }
     }
 
     boolean lacksInput(int start, int end) {
@@ -54,7 +68,7 @@ final class RowEvaluator {
 
     void addAmounts(int start, int end, RowSums sums) {
         for (int row = start; row < end; row++) {
-            sums.addRow(rows.instrumentIndexes[row], rows.quantities[row], rows.cashHighs[row], rows.cashLows[row]);
+            sums.addRow(rows.instrumentIndexes[row], rows.quantities[row], rows.cashHighs[row], rows.cashLows[row], quantityWords[row - firstRow], cashWords[row - firstRow]);
         }
     }
 
@@ -67,6 +81,24 @@ final class RowEvaluator {
         if (matrix.currencies.hasRateRisk()) {
             matrix.currencies.addProfits(rows, start, end, profits);
         }
+    }
+
+    /** Makes {@code tail} that of {@code profits}, the vector of the rows {@code start} to {@code end}. */
+    void selectTail(int start, int end, double[] profits, LossTail tail) {
+        int riskiestOffset = -1;
+        double highestBound = 0;
+        for (int offset = start - firstRow; offset < end - firstRow; offset++) {
+            if (profitBounds[offset] > highestBound) {
+ highestBound = profitBounds[offset];
+                riskiestOffset = offset;
+            }
+        }
+        if (riskiestOffset < 0 || matrix.seeds.tailLength == 0) {
+            tail.selectWorst(profits);
+            return;
+        }
+        int series = sourceSeriesIndexes[riskiestOffset];
+        tail.selectWorst(profits, matrix.seeds.scenarioIndexes, matrix.seeds.getOffset(series, weights[riskiestOffset]));
     }
 
     void offerContributions(int start, int end, LossTail tail, LowestValues negatedLosses) {

@@ -275,7 +275,7 @@ final class RowPass {
             }
             evaluator.computeProfits(start, end, profits);
             ScenarioMatrix.addScaled(deskSums.profits, 1, profits);
-            tail.selectWorst(profits);
+            evaluator.selectTail(start, end, profits, tail);
             topInstrument.clear();
             evaluator.offerContributions(start, end, tail, topInstrument);
             results.setLosses(rows, a, profits, tail, topInstrument);

@@ -22,6 +22,12 @@ final class ScenarioMatrix {
     /** The series of zeros, which an instrument has if it lacks an input. */
     static final int ZERO_SERIES = 0;
 
+    private static final int FACTOR_WORD = 0;
+    private static final int SERIES_WORD = 1;
+    private static final int QUANTITY_WORD = 2;
+    private static final int CASH_WORD = 3;
+    private static final int WORD_COUNT = 4;
+
     final InstrumentTable instruments;
     final Prices prices;
     final UnitValues unitValues;
@@ -29,9 +35,11 @@ final class ScenarioMatrix {
     final CurrencyScenarios currencies;
     final int scenarioCount;
 
-    // By instrument.
-    final double[] factors;
-    final int[] seriesIndexes;
+    final TailSeeds seeds;
+
+    /** What a row needs of its instrument, in adjacent words, so that it costs one cache miss. */
+    private final long[] words;
+
     private final boolean[] lacksRate;
 
     /** By series. Each is an array, because C2 vectorizes a loop over several arrays only if all use the same index. */
@@ -42,17 +50,17 @@ final class ScenarioMatrix {
     private final boolean hasAllRates;
 
     ScenarioMatrix(
-            InstrumentTable instruments, Prices prices, ScenarioSet scenarios, Set<String> constantRateCurrencies) {
+            InstrumentTable instruments, Prices prices, ScenarioSet scenarios, TailSeeds seeds, Set<String> constantRateCurrencies) {
+        this.seeds = seeds;
         this.instruments = instruments;
         this.prices = prices;
         this.scenarios = scenarios;
         unitValues = new UnitValues(instruments.listInstruments(), prices);
         currencies = new CurrencyScenarios(instruments, prices, scenarios, constantRateCurrencies);
         scenarioCount = scenarios.getDates().size();
-        factors = new double[instruments.getCount()];
-        seriesIndexes = new int[factors.length];
-        lacksRate = new boolean[factors.length];
-        ParallelLoop.forEachIndex(factors.length, this::setFactor);
+        words = new long[Math.multiplyExact(instruments.getCount(), WORD_COUNT)];
+        lacksRate = new boolean[instruments.getCount()];
+        ParallelLoop.forEachIndex(instruments.getCount(), this::setWords);
 
         List<Series> series = new ArrayList<>();
         series.add(new Series(new double[scenarioCount], 0));
@@ -69,9 +77,31 @@ final class ScenarioMatrix {
         hasAllRates = !lacksAnyRate;
     }
 
+    double getFactor(int instrument) {
+        return Double.longBitsToDouble(words[instrument * WORD_COUNT + FACTOR_WORD]);
+    }
+
+    /** Returns an index into {@link #changes}. */
+    int getSeriesIndex(int instrument) {
+        return (int) words[instrument * WORD_COUNT + SERIES_WORD];
+    }
+
+    /** Returns the index of the series in the {@link ScenarioSet}, which no exchange rate has converted. */
+    int getSourceSeriesIndex(int instrument) {
+        return (int) (words[instrument * WORD_COUNT + SERIES_WORD] >>> Integer.SIZE);
+    }
+
+    long getQuantityWord(int instrument) {
+        return words[instrument * WORD_COUNT + QUANTITY_WORD];
+    }
+
+    long getCashWord(int instrument) {
+        return words[instrument * WORD_COUNT + CASH_WORD];
+    }
+
     /** Returns whether an open position in {@code instrument} lacks a mark, a rate or a history. */
     boolean lacksPositionInput(int instrument) {
-        return seriesIndexes[instrument] == ZERO_SERIES;
+        return getSeriesIndex(instrument) == ZERO_SERIES;
     }
 
     /** Returns whether cash in {@code instrument} lacks an exchange rate or its history. */
@@ -101,33 +131,41 @@ final class ScenarioMatrix {
         }
     }
 
-    private void setFactor(int index) {
+    private void setWords(int index) {
         Instrument instrument = instruments.getInstrument(index);
+        words[index * WORD_COUNT + QUANTITY_WORD] = unitValues.getQuantityWord(index);
+        words[index * WORD_COUNT + CASH_WORD] = unitValues.getCashWord(index);
         lacksRate[index] = !prices.hasRate(instrument) || currencies.findMissingReason(index) != null;
         if (!lacksRate[index] && prices.hasMark(instrument) && scenarios.hasSeries(index)) {
             try {
-                factors[index] = getScenarios(index).factor()
+                double factor = getScenarios(index).factor()
                         * prices.getQuantityUnit(instrument).doubleValue();
-                seriesIndexes[index] = 1 + scenarios.getSeriesIndex(index);
+                words[index * WORD_COUNT + FACTOR_WORD] = Double.doubleToRawLongBits(factor);
+                setSeriesIndex(index, 1 + scenarios.getSeriesIndex(index));
             } catch (MissingDataException e) {
-                seriesIndexes[index] = ZERO_SERIES;
+                // It keeps the series of zeros, and MissingInputs states the cause if it is held.
             }
         }
+    }
+
+    private void setSeriesIndex(int instrument, int seriesIndex) {
+        words[instrument * WORD_COUNT + SERIES_WORD] = (long) scenarios.getSeriesIndex(instrument) << Integer.SIZE | seriesIndex;
     }
 
     /** Gives the instruments whose exchange rate moves one series for each pair of a price series and a currency. */
     private void addConvertedSeries(List<Series> series) {
         Map<Long, Integer> indexesByPair = new HashMap<>();
         long currencyCount = instruments.listCurrencies().size();
-        for (int instrument = 0; instrument < seriesIndexes.length; instrument++) {
+        for (int instrument = 0; instrument < instruments.getCount(); instrument++) {
             Series rateReturns = currencies.findRateReturns(instrument);
-            int index = seriesIndexes[instrument];
+            int index = getSeriesIndex(instrument);
             if (rateReturns != null && index != ZERO_SERIES) {
-                seriesIndexes[instrument] = indexesByPair.computeIfAbsent(
+                int converted = indexesByPair.computeIfAbsent(
                         index * currencyCount + instruments.getCurrencyIndex(instrument), pair -> {
                             series.add(series.get(index).applyRateReturns(rateReturns));
                             return series.size() - 1;
                         });
+                setSeriesIndex(instrument, converted);
             }
         }
     }

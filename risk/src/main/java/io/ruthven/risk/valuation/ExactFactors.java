@@ -26,8 +26,12 @@ public final class ExactFactors {
         compactFactors = Arrays.stream(factors).mapToLong(this::toCompact).toArray();
     }
 
-    int getSign(int instrument) {
-        long compact = compactFactors[instrument];
+    /** Returns what the methods with a parameter {@code compact} take, for a caller that looks up many rows first. */
+    long getCompact(int instrument) {
+        return compactFactors[instrument];
+    }
+
+    int getSign(int instrument, long compact) {
         return compact == NOT_COMPACT ? factors[instrument].signum() : Long.signum(compact);
     }
 
@@ -71,13 +75,16 @@ public final class ExactFactors {
         private BigDecimal spilled = BigDecimal.ZERO;
 
         public void addProduct(long value, int instrument) {
-            long factor = compactFactors[instrument];
+            addProduct(value, instrument, compactFactors[instrument]);
+        }
+
+        void addProduct(long value, int instrument, long compact) {
             // A product's magnitude is below 2^126, so it cannot overflow a sum whose magnitude is at most 2^126.
-            if (factor == NOT_COMPACT || high >> 62 != high >> 63) {
+            if (compact == NOT_COMPACT || high >> 62 != high >> 63) {
                 spillProduct(BigInteger.valueOf(value), instrument);
                 return;
             }
-            addCompact(Math.multiplyHigh(value, factor), value * factor);
+            addCompact(Math.multiplyHigh(value, compact), value * compact);
         }
 
         /** {@code other} has the same factors. */
@@ -105,9 +112,9 @@ public final class ExactFactors {
                     : Double.NaN;
         }
 
-        void addProduct(long valueHigh, long valueLow, int instrument) {
+        void addProduct(long valueHigh, long valueLow, int instrument, long compact) {
             if (valueHigh == valueLow >> 63) {
-                addProduct(valueLow, instrument);
+                addProduct(valueLow, instrument, compact);
             } else {
                 spillProduct(new Int128(valueHigh, valueLow).toBigInteger(), instrument);
             }

@@ -7,6 +7,7 @@ public final class RowSums {
     static final int WORD_COUNT = 6;
 
     private final ExactFactors quantityValues;
+    private final ExactFactors cashValues;
     private final ExactFactors.Sum cash;
 
     /** Indexing by sign avoids a branch that would be mispredicted on every other row. */
@@ -14,19 +15,25 @@ public final class RowSums {
 
     public RowSums(UnitValues values) {
         quantityValues = values.quantityValues;
-        cash = values.cashValues.startSum();
+        cashValues = values.cashValues;
+        cash = cashValues.startSum();
         exposuresBySign = new ExactFactors.Sum[] {quantityValues.startSum(), quantityValues.startSum()};
     }
 
     public void addRow(int instrument, long quantity, long cashHigh, long cashLow) {
-        cash.addProduct(cashHigh, cashLow, instrument);
-        selectExposure(instrument, quantity).addProduct(quantity, instrument);
+        addRow(instrument, quantity, cashHigh, cashLow, quantityValues.getCompact(instrument), cashValues.getCompact(instrument));
+    }
+
+    /** Does the same without a lookup. The last two arguments are the instrument's words in the {@link UnitValues}. */
+    public void addRow(int instrument, long quantity, long cashHigh, long cashLow, long quantityWord, long cashWord) {
+        cash.addProduct(cashHigh, cashLow, instrument, cashWord);
+        selectExposure(instrument, quantity, quantityWord).addProduct(quantity, instrument, quantityWord);
     }
 
     /** Undoes {@link #addRow}. */
     public void removeRow(int instrument, long quantity, long cashHigh, long cashLow) {
         cash.subtractProduct(cashHigh, cashLow, instrument);
-        selectExposure(instrument, quantity).subtractProduct(quantity >> 63, quantity, instrument);
+        selectExposure(instrument, quantity, quantityValues.getCompact(instrument)).subtractProduct(quantity >> 63, quantity, instrument);
     }
 
     /** {@code other} has the same unit values. */
@@ -80,7 +87,7 @@ public final class RowSums {
         exposuresBySign[1].loadWords(words, offset + 4);
     }
 
-    private ExactFactors.Sum selectExposure(int instrument, long quantity) {
-        return exposuresBySign[(int) ((quantity ^ quantityValues.getSign(instrument)) >>> 63)];
+    private ExactFactors.Sum selectExposure(int instrument, long quantity, long quantityWord) {
+        return exposuresBySign[(int) ((quantity ^ quantityValues.getSign(instrument, quantityWord)) >>> 63)];
     }
 }

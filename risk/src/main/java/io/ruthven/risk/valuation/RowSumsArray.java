@@ -7,11 +7,13 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class RowSumsArray {
     private final UnitValues values;
     private final long[] words;
+    private final boolean[] isSpilled;
     private final Map<Integer, RowSums> spilledSums = new ConcurrentHashMap<>();
 
     public RowSumsArray(UnitValues values, int length) {
         this.values = values;
         words = new long[Math.multiplyExact(length, RowSums.WORD_COUNT)];
+        isSpilled = new boolean[length];
     }
 
     /** Copies {@code sums}. Each index is set at most once. */
@@ -20,12 +22,13 @@ public final class RowSumsArray {
             RowSums copy = new RowSums(values);
             copy.addSums(sums);
             spilledSums.put(index, copy);
+            isSpilled[index] = true;
         }
     }
 
     /** The caller must not modify the result. */
     public RowSums getSums(int index) {
-        RowSums sums = spilledSums.isEmpty() ? null : spilledSums.get(index);
+        RowSums sums = isSpilled[index] ? spilledSums.get(index) : null;
         if (sums == null) {
             sums = new RowSums(values);
             sums.loadWords(words, index * RowSums.WORD_COUNT);

@@ -15,6 +15,15 @@ public final class UnitValues {
         cashValues = computeFactors(instruments, prices::getCashValue);
     }
 
+    /** Like {@link #getCashWord}, returns an opaque value for {@link RowSums}. */
+    public long getQuantityWord(int instrument) {
+        return quantityValues.getCompact(instrument);
+    }
+
+    public long getCashWord(int instrument) {
+        return cashValues.getCompact(instrument);
+    }
+
     private static ExactFactors computeFactors(List<Instrument> instruments, Function<Instrument, BigDecimal> factor) {
         return new ExactFactors(instruments.parallelStream().map(factor).toArray(BigDecimal[]::new));
     }
