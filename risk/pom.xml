@@ -20,6 +20,12 @@
       <artifactId>ruthven-csv</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- Apache's Parquet reader without Hadoop, for price histories. -->
+    <dependency>
+      <groupId>blue.strategic.parquet</groupId>
+      <artifactId>parquet-floor</artifactId>
+      <version>2.3</version>
+    </dependency>
     <dependency>
       <groupId>io.ruthven</groupId>
       <artifactId>ruthven-state</artifactId>

@@ -23,7 +23,7 @@ final class RiskOptions {
             names = "--prices",
             required = true,
             paramLabel = "FILE",
-            description = "Price history: date, then one column per symbol.")
+            description = "Price history in CSV or Parquet: date, then one column per symbol.")
     private Path pricesFile;
 
     @Option(

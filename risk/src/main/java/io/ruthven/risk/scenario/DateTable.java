@@ -1,5 +1,6 @@
 package io.ruthven.risk.scenario;
 
+import java.util.NavigableMap;
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvException;
 import io.ruthven.csv.CsvField;
@@ -20,62 +21,56 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
-/** A CSV file with a date and one number per symbol in each row. An invalid cell is an error only if it is used. */
+/** One number per date and symbol, from a CSV or Parquet file. An invalid cell is an error only if it is used. */
 final class DateTable {
-    /** What spreadsheets and data frames write for no value, as {@link CsvColumn#normalizeName} spells it. */
-    private static final Set<String> MISSING_VALUE_KEYWORDS = Set.of("", "na", "nana", "nan", "null", "none");
+    /**
+     * @param location follows the file's name in a message
+     * @param values NaN where the cell is empty or, with an entry in {@code errors}, invalid
+     */
+    record Row(String location, double[] values, Map<Integer, String> errors) {
+        static Row createEmpty(String location, int columnCount) {
+            return new Row(location, new double[0], new HashMap<>()).withColumnCount(columnCount);
+        }
 
-    /** {@code values} is NaN where the cell is empty or, with an entry in {@code errors}, invalid. */
-    private record Row(long lineNumber, double[] values, Map<Integer, String> errors) {}
+        Row withColumnCount(int columnCount) {
+            double[] resized = Arrays.copyOf(values, columnCount);
+            Arrays.fill(resized, Math.min(values.length, columnCount), columnCount, Double.NaN);
+            return new Row(location, resized, errors);
+        }
+    }
 
     private final Path file;
     private final List<String> columnNames;
     private final NameIndex columnNumbers = new NameIndex("column", Symbols::isSameSymbol);
-    private final NavigableSet<LocalDate> retainedDates = new TreeSet<>();
-    private final Map<LocalDate, Row> rows = new HashMap<>();
+    private final List<LocalDate> retainedDates;
+    private final Map<LocalDate, Row> rows;
+    private final LocalDate lastFileDate;
 
-    private LocalDate lastFileDate = LocalDate.MIN;
-
-    /** Reads {@code file}, in any order of dates, and keeps the latest {@code maxDateCount} that pass the filter. */
-    DateTable(FileSnapshot snapshot, CsvOptions options, Predicate<LocalDate> dateFilter, int maxDateCount) {
-        this.file = snapshot.getPath();
-        try (CsvInput input = PriceHeader.openInput(snapshot, options)) {
-            columnNames = PriceHeader.readSymbols(input);
-            input.acceptCurrencySigns(sign -> true);
-            CsvField dateField = input.getField(PriceHeader.DATE);
-            List<CsvField> fields = IntStream.range(0, columnNames.size())
-                    .filter(index -> index != dateField.getIndex()
-                            && !columnNames.get(index).isEmpty())
-                    .mapToObj(input::getNumberField)
-                    .toList();
-            if (fields.isEmpty()) {
-                throw input.createHeaderError("the header has no column besides the date; expected one per symbol");
-            }
-            for (CsvField field : fields) {
-                columnNumbers.addName(columnNames.get(field.getIndex()), field.getIndex() + 1);
-            }
-            Map<LocalDate, Long> lineNumbers = new HashMap<>();
-            while (input.nextRow()) {
-                LocalDate date = dateField.getDate();
-                Long earlierLineNumber = lineNumbers.put(date, input.getLineNumber());
-                if (earlierLineNumber != null) {
-                    throw dateField.createError("line " + earlierLineNumber + " has the same date");
-                }
-                lastFileDate = date.isAfter(lastFileDate) ? date : lastFileDate;
-                if (dateFilter.test(date)) {
-                    retainedDates.add(date);
-                    rows.put(date, readRow(input, fields));
-                }
-                if (rows.size() > maxDateCount) {
-                    rows.remove(retainedDates.pollFirst());
-                }
+    /** A column with an empty name holds no values. */
+    DateTable(Path file, List<String> columnNames, NavigableMap<LocalDate, Row> rows, LocalDate lastFileDate) {
+        this.file = file;
+        this.columnNames = columnNames;
+        this.rows = new HashMap<>(rows);
+        this.lastFileDate = lastFileDate;
+        retainedDates = List.copyOf(rows.keySet());
+        for (int index = 0; index < columnNames.size(); index++) {
+            if (!columnNames.get(index).isEmpty()) {
+                columnNumbers.addName(columnNames.get(index), index + 1);
             }
         }
     }
 
+    /** Reads a file in any order of dates, and keeps the latest {@code maxDateCount} that pass the filter. */
+    static DateTable readTable(
+            FileSnapshot snapshot, CsvOptions options, Predicate<LocalDate> dateFilter, int maxDateCount) {
+        return snapshot.isParquet()
+                ? ParquetDateTables.readTable(snapshot, dateFilter, maxDateCount)
+                : CsvDateTables.readTable(snapshot, options, dateFilter, maxDateCount);
+    }
+
     /** Returns the dates in ascending order. */
     List<LocalDate> getDates() {
-        return List.copyOf(retainedDates);
+        return retainedDates;
     }
 
     /** Also counts the rows that were not kept. */
@@ -130,7 +125,7 @@ final class DateTable {
                 throw new MissingDataException(row.errors()
                         .getOrDefault(
                                 columnIndex,
-                                file + ", line " + row.lineNumber() + ", field " + columnNames.get(columnIndex)
+                                file + row.location() + ", field " + columnNames.get(columnIndex)
                                         + ": no value for " + dates.get(i)));
             }
         }
@@ -152,22 +147,5 @@ final class DateTable {
 
     MissingDataException createError(String problem) {
         return new MissingDataException(file + ": " + problem);
-    }
-
-    private Row readRow(CsvInput input, List<CsvField> fields) {
-        Row row = new Row(input.getLineNumber(), new double[columnNames.size()], new HashMap<>());
-        Arrays.fill(row.values(), Double.NaN);
-        for (CsvField field : fields) {
-            try {
-                if (!field.isEmpty()) {
-                    row.values()[field.getIndex()] = field.getDecimal().doubleValue();
-                }
-            } catch (CsvException e) {
-                if (!MISSING_VALUE_KEYWORDS.contains(CsvColumn.normalizeName(field.getRawText()))) {
-                    row.errors().put(field.getIndex(), String.valueOf(e.getMessage()));
-                }
-            }
-        }
-        return row;
     }
 }

@@ -1,5 +1,8 @@
 package io.ruthven.risk.scenario;
 
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvException;
 import io.ruthven.csv.CsvInput;
@@ -13,6 +16,8 @@ import java.util.List;
 
 /** A private copy of an input file, so that its checksum is that of the bytes that are parsed. */
 final class FileSnapshot implements AutoCloseable {
+    private static final byte[] PARQUET_MAGIC = {'P', 'A', 'R', '1'};
+
     private final Path path;
     private final Path copy;
 
@@ -40,6 +45,18 @@ final class FileSnapshot implements AutoCloseable {
 
     Path getPath() {
         return path;
+    }
+
+    Path getCopy() {
+        return copy;
+    }
+
+    boolean isParquet() {
+        try (InputStream input = Files.newInputStream(copy)) {
+            return Arrays.equals(input.readNBytes(PARQUET_MAGIC.length), PARQUET_MAGIC);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     CsvInput openInput(CsvOptions options, List<CsvColumn> columns) {

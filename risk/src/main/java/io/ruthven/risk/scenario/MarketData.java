@@ -48,7 +48,7 @@ public final class MarketData {
         prices = readFile(
                 "prices",
                 files.prices(),
-                file -> new DateTable(file, files.options(), date -> !date.isAfter(lastDate), maxDateCount));
+                file -> DateTable.readTable(file, files.options(), date -> !date.isAfter(lastDate), maxDateCount));
         requireWindow(lastDate);
         Path modelFile = files.model();
         models = modelFile == null
@@ -61,7 +61,7 @@ public final class MarketData {
                 : readFile(
                         "scenario_profits",
                         profitsFile,
-                        file -> new DateTable(file, files.options(), dates::contains, maxDateCount));
+                        file -> DateTable.readTable(file, files.options(), dates::contains, maxDateCount));
     }
 
     /** Returns the SHA-256 of each file of {@link MarketDataFiles#listFiles}. */

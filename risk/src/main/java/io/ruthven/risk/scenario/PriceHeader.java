@@ -14,7 +14,7 @@ final class PriceHeader {
     static final CsvColumn DATE = CsvColumn.ofText("date", "trade_date");
 
     /** Vendors' names for the closing price, best first. */
-    private static final List<String> PRICE_FIELDS = List.of("adjclose", "adjustedclose", "close", "pxlast", "last");
+    static final List<String> PRICE_FIELDS = List.of("adjclose", "adjustedclose", "close", "pxlast", "last");
 
     private PriceHeader() {}
 
