@@ -11,7 +11,6 @@ import time
 from pathlib import Path
 
 WATCH_ONLY_FIELDS = {"status", "start_time", "previous_position", "change"}
-CHECKED_REPORT_COUNT = 20
 
 
 def run_ruthven(*arguments: object, input_text: str | None = None) -> str:
@@ -47,13 +46,13 @@ def parse_figures(text: str) -> object:
     return json.loads(text, object_hook=lambda fields: {k: v for k, v in fields.items() if k not in WATCH_ONLY_FIELDS})
 
 
-def measure_reports(directory: Path, interval_seconds: int, count: int) -> dict[str, object]:
+def measure_reports(directory: Path, interval_seconds: int, count: int, checked_count: int) -> dict[str, object]:
     prices = f"--prices={directory / 'prices.csv'}"
-    options = [f"--interval={interval_seconds}s", f"--count={count}", f"--keep={CHECKED_REPORT_COUNT}"]
+    options = [f"--interval={interval_seconds}s", f"--count={count}", f"--keep={checked_count}"]
     output = run_ruthven("risk", "watch", prices, "--output-directory", directory, *options)
     runs = [json.loads(line) for line in output.splitlines()]
     marks_versions = set()
-    for run in runs[-CHECKED_REPORT_COUNT:]:
+    for run in runs[-checked_count:]:
         expected = run_ruthven("risk", "var", prices, "--cut", directory / f"cut-{run['position']}.cut")
         if parse_figures((directory / run["report_file"]).read_text()) != parse_figures(expected):
             raise SystemExit(f"{run['report_file']} differs from risk var")
@@ -75,13 +74,14 @@ def main() -> None:
     parser.add_argument("directory", type=Path)
     parser.add_argument("--interval", type=int, default=1, help="in seconds")
     parser.add_argument("--count", type=int, default=20)
+    parser.add_argument("--check", type=int, default=20, help="how many of the last reports to compare")
     options = parser.parse_args()
     if options.role == "marks":
         load_marks_forever(read_marks(options.directory), options.interval)
     if not (options.directory / "prices.csv").exists():
         marks = read_marks(options.directory)
         write_prices(options.directory / "prices.csv", marks)
-    print(json.dumps(measure_reports(options.directory, options.interval, options.count)))
+    print(json.dumps(measure_reports(options.directory, options.interval, options.count, options.check)))
 
 
 if __name__ == "__main__":

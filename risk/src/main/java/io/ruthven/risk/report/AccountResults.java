@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The figures of each account of a table, in columns. One thread writes an account; the default is that of no rows. */
 final class AccountResults {
-    /** From this row count on, a vector takes less memory than the rows, and is kept instead of being computed again. */
-    private static final int MIN_ROWS_TO_KEEP_PROFITS = 64;
-
     final AccountTable accounts;
 
     /** NaN for an account that lacks an input. */
@@ -30,7 +27,6 @@ final class AccountResults {
     // Empty unless the rows are retained.
     private final @Nullable AccountRows[] blocks;
     private final int[] indexesInBlock;
-    private final double[] @Nullable [] keptProfits;
 
     AccountResults(AccountTable accounts, ScenarioMatrix matrix, boolean retainsRows) {
         this.accounts = accounts;
@@ -43,7 +39,6 @@ final class AccountResults {
         topShortfalls = new double[count];
         blocks = new AccountRows[retainsRows ? count : 0];
         indexesInBlock = new int[blocks.length];
-        keptProfits = new double[blocks.length][];
     }
 
     void setAmounts(int account, RowSums sums) {
@@ -66,9 +61,6 @@ final class AccountResults {
         if (blocks.length > 0) {
             blocks[account] = rows;
             indexesInBlock[account] = a;
-            if (rows.firstRows[a + 1] - rows.firstRows[a] >= MIN_ROWS_TO_KEEP_PROFITS) {
-                keptProfits[account] = profits.clone();
-            }
         }
     }
 
@@ -94,20 +86,16 @@ final class AccountResults {
                 Amounts.ofSums(amounts.getSums(account)),
                 valuesAtRisk[account],
                 shortfalls[account],
-                () -> computeProfits(account, new RowEvaluator(matrix)),
+                () -> computeProfits(account),
                 top,
                 List.of());
     }
 
-    /** Requires retained rows. The caller must not modify the result. */
-    double[] computeProfits(int account, RowEvaluator evaluator) {
+    private double[] computeProfits(int account) {
         if (blocks.length == 0) {
             throw new IllegalStateException("the report did not retain the rows of its accounts");
         }
-        double[] kept = keptProfits[account];
-        if (kept != null) {
-            return kept;
-        }
+        RowEvaluator evaluator = new RowEvaluator(matrix);
         double[] profits = new double[matrix.scenarioCount];
         visitRows(account, (rows, start, end) -> {
             evaluator.loadRows(rows, start, end);

@@ -1,5 +1,7 @@
 package io.ruthven.risk.report;
 
+import java.util.Collections;
+import org.jspecify.annotations.Nullable;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.risk.report.RiskFigures.Contributor;
@@ -9,31 +11,57 @@ import java.util.List;
 
 /** Finds the largest contributors to the expected shortfall of a set of accounts, from retained rows. One thread uses an instance. */
 final class ContributorFinder {
-    /** Covers the rounding by which an account's loss in some scenarios can exceed that in its worst ones. */
-    private static final double RELATIVE_TOLERANCE = 1e-9;
-
     private final ScenarioMatrix matrix;
     private final AccountResults results;
     private final int contributorCount;
-    private final RowEvaluator evaluator;
 
     // By instrument. All are zero between calls.
     private final double[] netQuantities;
     private final double[] exposedValues;
 
-    ContributorFinder(RowPass pass, int contributorCount) {
+    // By series: its mean loss in the scenarios of a tail, and the number of that tail.
+    private final double[] seriesShortfalls;
+    private final int[] tailNumbers;
+    private int tailNumber;
+
+    private ContributorFinder(RowPass pass, int contributorCount) {
         matrix = pass.matrix;
         results = pass.results;
         this.contributorCount = contributorCount;
-        evaluator = new RowEvaluator(matrix);
         netQuantities = new double[matrix.instruments.getCount()];
         exposedValues = new double[matrix.currencies.hasRateRisk() ? netQuantities.length : 0];
+        seriesShortfalls = new double[matrix.changes.length];
+        tailNumbers = new int[seriesShortfalls.length];
     }
 
-    List<Contributor> findTopInstruments(int[] accountIndexes, LossTail tail) {
+    /** Returns the figures of each of {@code totals}, which are those of the accounts {@code members}. The largest should be first. */
+    static List<@Nullable RiskFigures> describeScopes(
+            RowPass pass, RiskSettings settings, List<Totals> totals, List<int[]> members) {
+        // Each scope has two tasks, for its instruments and for its accounts.
+        List<List<Contributor>> contributors = new ArrayList<>(Collections.nCopies(2 * totals.size(), List.of()));
+        ParallelLoop.forEachIndex(
+                contributors.size(), () -> new ContributorFinder(pass, settings.contributorCount()), (finder, task) -> {
+                    Totals scope = totals.get(task / 2);
+                    if (scope.amounts() != null) {
+                        LossTail tail = LossTail.forProfits(settings, scope.profits());
+                        int[] accounts = members.get(task / 2);
+                        contributors.set(
+                                task,
+                                task % 2 == 0 ? finder.findTopInstruments(accounts, tail) : finder.findTopAccounts(accounts, tail));
+                    }
+                });
+        List<@Nullable RiskFigures> figures = new ArrayList<>();
+        for (int scope = 0; scope < totals.size(); scope++) {
+            figures.add(RiskFigures.ofTotals(
+                    totals.get(scope), settings, contributors.get(2 * scope), contributors.get(2 * scope + 1)));
+        }
+        return figures;
+    }
+
+    private List<Contributor> findTopInstruments(int[] accountIndexes, LossTail tail) {
         long[] heldWords = new long[netQuantities.length / Long.SIZE + 1];
         for (int account : accountIndexes) {
-            results.visitRows(account, (rows, start, end) -> addRows(rows, start, end, heldWords));
+            results.visitRows(account, (rows, start, end) -> addHoldings(rows, start, end, heldWords));
         }
         LowestValues negatedLosses = new LowestValues(contributorCount);
         BitSet.valueOf(heldWords).stream().forEach(instrument -> {
@@ -55,13 +83,14 @@ final class ContributorFinder {
         return contributors;
     }
 
-    List<Contributor> findTopAccounts(int[] accountIndexes, LossTail tail) {
+    private List<Contributor> findTopAccounts(int[] accountIndexes, LossTail tail) {
+        tailNumber++;
         LowestValues negatedLosses = new LowestValues(contributorCount);
         for (int account : accountIndexes) {
-            // An account contributes at most its own expected shortfall, which rules out most without their vectors.
-            double bound = results.shortfalls[account] * (1 + RELATIVE_TOLERANCE);
-            if (bound > 0 && -bound < negatedLosses.getThreshold()) {
-                negatedLosses.offerValue(-tail.computeShortfall(results.computeProfits(account, evaluator)), account);
+            // An account contributes at most its own expected shortfall, which rules out the small ones.
+            if (-results.shortfalls[account] < negatedLosses.getThreshold()) {
+                results.visitRows(
+                        account, (rows, start, end) -> negatedLosses.offerValue(-sumLosses(rows, start, end, tail), account));
             }
         }
         List<Contributor> contributors = new ArrayList<>();
@@ -72,10 +101,26 @@ final class ContributorFinder {
         return contributors;
     }
 
-    private void addRows(AccountRows rows, int start, int end, long[] heldWords) {
+    /** Returns the mean loss of some rows in the scenarios of {@code tail}. The model is linear, so that needs no vector. */
+    private double sumLosses(AccountRows rows, int start, int end, LossTail tail) {
+        double loss = 0;
         for (int row = start; row < end; row++) {
             int instrument = rows.instrumentIndexes[row];
-            heldWords[instrument / Long.SIZE] |= 1L << (instrument % Long.SIZE);
+            int series = matrix.getSeriesIndex(instrument);
+            if (tailNumbers[series] != tailNumber) {
+                tailNumbers[series] = tailNumber;
+                seriesShortfalls[series] = tail.computeShortfall(matrix.changes[series]);
+            }
+            loss += rows.quantities[row] * matrix.getFactor(instrument) * seriesShortfalls[series]
+                    + matrix.currencies.computeLoss(instrument, matrix.currencies.getExposedValue(rows, row), tail);
+        }
+        return loss;
+    }
+
+    private void addHoldings(AccountRows rows, int start, int end, long[] heldWords) {
+        for (int row = start; row < end; row++) {
+            int instrument = rows.instrumentIndexes[row];
+            heldWords[instrument >>> 6] |= 1L << (instrument & 63);
             netQuantities[instrument] += (double) rows.quantities[row];
             if (exposedValues.length > 0) {
                 exposedValues[instrument] += matrix.currencies.getExposedValue(rows, row);

@@ -79,6 +79,12 @@ final class CurrencyScenarios {
         return rows.quantities[row] * unitValues[offset] + rows.getUnscaledCash(row) * unitValues[offset + 1];
     }
 
+    /** Returns the mean loss of {@code exposedValue} in the currency of {@code instrument}, in the scenarios of {@code tail}. */
+    double computeLoss(int instrument, double exposedValue, LossTail tail) {
+        Series returns = exposedValue == 0 ? null : findRateReturns(instrument);
+        return returns == null ? 0 : exposedValue * tail.computeShortfall(returns.values());
+    }
+
     /** Adds the profits of the rows {@code start} to {@code end}. */
     void addProfits(AccountRows rows, int start, int end, double[] profits) {
         double[] exposedValues = new double[rateReturns.length];

@@ -35,6 +35,12 @@ final class LossTail {
                 Size.of(scenarioCount, settings.confidence()), Size.of(scenarioCount, settings.shortfallConfidence()));
     }
 
+    static LossTail forProfits(RiskSettings settings, double[] profits) {
+        LossTail tail = forSettings(settings, profits.length);
+        tail.selectWorst(profits);
+        return tail;
+    }
+
     /** Makes this the tail of {@code profits}. */
     void selectWorst(double[] profits) {
         worst.clear();

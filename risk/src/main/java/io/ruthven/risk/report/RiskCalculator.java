@@ -194,23 +194,16 @@ public final class RiskCalculator {
             List<Totals> deskTotals = desks.stream()
                     .map(desk -> Totals.addTotals(desk.totals().sliceTotals(), scenarioCount))
                     .toList();
-            // The firm is first, because it takes as long as all desks.
-            @Nullable RiskFigures[] figures = new RiskFigures[1 + desks.size()];
-            ParallelLoop.forEachIndex(
-                    figures.length,
-                    () -> new ContributorFinder(pass, settings.contributorCount()),
-                    (finder, index) -> figures[index] = index == 0
-                            ? describeScope(
-                                    Totals.addTotals(deskTotals, scenarioCount), selection.accountIndexes, finder)
-                            : describeScope(
-                                    deskTotals.get(index - 1),
-                                    desks.get(index - 1).accountIndexes(),
-                                    finder));
+            List<Totals> totals = new ArrayList<>(List.of(Totals.addTotals(deskTotals, scenarioCount)));
+            totals.addAll(deskTotals);
+            List<int[]> members = new ArrayList<>(List.of(selection.accountIndexes));
+            desks.forEach(desk -> members.add(desk.accountIndexes()));
+            List<@Nullable RiskFigures> figures = ContributorFinder.describeScopes(pass, settings, totals, members);
             List<DeskRisk> deskRisks = new ArrayList<>();
             for (int index = 0; index < desks.size(); index++) {
                 RowPass.Desk desk = desks.get(index);
                 if (!desk.getName().isEmpty()) {
-                    deskRisks.add(new DeskRisk(desk.getName(), listAccounts(desk), figures[1 + index]));
+                    deskRisks.add(new DeskRisk(desk.getName(), listAccounts(desk), figures.get(1 + index)));
                 }
             }
             deskRisks.sort(Comparator.comparing(DeskRisk::desk));
@@ -220,7 +213,7 @@ public final class RiskCalculator {
                 groups = rowGroups.mapGroups(
                         group -> GroupRisk.ofTotals(rowGroups.listNames(), group, settings, scenarioCount));
             }
-            return createReport(pass, listOverrides(pass), figures[0], deskRisks, groups);
+            return createReport(pass, listOverrides(pass), figures.get(0), deskRisks, groups);
         }
 
         SliceReport describeSlices(RowPass pass, ScenarioDates dates) {
@@ -279,14 +272,6 @@ public final class RiskCalculator {
 
         private List<Account> listAccounts(RowPass.Desk desk) {
             return accounts.listAccounts(desk.accountIndexes());
-        }
-
-        private @Nullable RiskFigures describeScope(Totals totals, int[] accountIndexes, ContributorFinder finder) {
-            return RiskFigures.ofTotals(
-                    totals,
-                    settings,
-                    tail -> finder.findTopInstruments(accountIndexes, tail),
-                    tail -> finder.findTopAccounts(accountIndexes, tail));
         }
 
         private Map<Instrument, InstrumentScenarios> listOverrides(RowPass pass) {

@@ -23,30 +23,29 @@ public record RiskFigures(
 
     /** Returns figures without contributors, or null if {@code totals} lacks an input. */
     public static @Nullable RiskFigures ofTotals(Totals totals, RiskSettings settings) {
-        return ofTotals(totals, settings, tail -> List.of(), tail -> List.of());
+        return ofTotals(totals, settings, List.of(), List.of());
     }
 
     static @Nullable RiskFigures ofTotals(
             Totals totals,
             RiskSettings settings,
-            Function<LossTail, List<Contributor>> instrumentFinder,
-            Function<LossTail, List<Contributor>> accountFinder) {
+            List<Contributor> topInstruments,
+            List<Contributor> topAccounts) {
         Amounts amounts = totals.amounts();
         if (amounts == null) {
             return null;
         }
-        LossTail tail = LossTail.forSettings(settings, totals.profits().length);
-        tail.selectWorst(totals.profits());
+        LossTail tail = LossTail.forProfits(settings, totals.profits());
         return new RiskFigures(
                 amounts,
                 tail.getValueAtRisk(),
                 tail.computeShortfall(totals.profits()),
                 totals::profits,
-                instrumentFinder.apply(tail),
-                accountFinder.apply(tail));
+                topInstruments,
+                topAccounts);
     }
 
-    /** Returns the profit in each scenario, which the caller must not modify. An account's may be computed on each call. */
+    /** Returns the profit in each scenario, which the caller must not modify. An account's is computed on each call. */
     public double[] scenarioProfits() {
         return profitsSupplier.get();
     }

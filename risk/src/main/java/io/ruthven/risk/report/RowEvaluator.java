@@ -7,6 +7,9 @@ import java.util.Arrays;
 final class RowEvaluator {
     private static final int ROWS_PER_PASS = 4;
 
+    /** A longer range is summed in parallel, in segments whose boundaries depend on the range alone. */
+    private static final int ROWS_PER_SEGMENT = 16_384;
+
     private final ScenarioMatrix matrix;
 
     private AccountRows rows = new AccountRows(0);
@@ -75,8 +78,17 @@ final class RowEvaluator {
     /** Replaces {@code profits} with the scenario vector of the rows {@code start} to {@code end}. */
     void computeProfits(int start, int end, double[] profits) {
         Arrays.fill(profits, 0);
-        for (int offset = start - firstRow; offset < end - firstRow; offset += ROWS_PER_PASS) {
-            addFourRows(profits, offset, end - firstRow);
+        if (end - start <= ROWS_PER_SEGMENT) {
+            addRows(start, end, profits);
+        } else {
+            double[][] segmentProfits = new double[(end - start - 1) / ROWS_PER_SEGMENT + 1][profits.length];
+            ParallelLoop.forEachIndex(segmentProfits.length, segment -> {
+                int segmentStart = start + segment * ROWS_PER_SEGMENT;
+                addRows(segmentStart, segmentStart + Math.min(ROWS_PER_SEGMENT, end - segmentStart), segmentProfits[segment]);
+            });
+            for (double[] summand : segmentProfits) {
+                ScenarioMatrix.addScaled(profits, 1, summand);
+            }
         }
         if (matrix.currencies.hasRateRisk()) {
             matrix.currencies.addProfits(rows, start, end, profits);
@@ -110,6 +122,12 @@ final class RowEvaluator {
                     seriesIndexes[row - firstRow],
                     matrix.currencies.getExposedValue(rows, row),
                     tail);
+        }
+    }
+
+    private void addRows(int start, int end, double[] profits) {
+        for (int offset = start - firstRow; offset < end - firstRow; offset += ROWS_PER_PASS) {
+            addFourRows(profits, offset, end - firstRow);
         }
     }
 

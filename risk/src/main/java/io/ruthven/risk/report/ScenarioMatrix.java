@@ -117,8 +117,7 @@ final class ScenarioMatrix {
     /** Offers the negated share of the expected shortfall of {@code tail} that is due to a holding of one instrument. */
     void offerContribution(
             LowestValues negatedLosses, int instrument, double weight, int series, double exposedValue, LossTail tail) {
-        Series rateReturns = exposedValue == 0 ? null : currencies.findRateReturns(instrument);
-        double rateLoss = rateReturns == null ? 0 : exposedValue * tail.computeShortfall(rateReturns.values());
+        double rateLoss = currencies.computeLoss(instrument, exposedValue, tail);
         // The bound rules out most holdings without reading their scenarios.
         if (-(rateLoss + Math.abs(weight) * magnitudeBounds[series]) < negatedLosses.getThreshold()) {
             negatedLosses.offerValue(-(rateLoss + weight * tail.computeShortfall(changes[series])), instrument);
