@@ -116,7 +116,15 @@ final class VarCommand extends BaseCommand {
     protected ExitStatus runCommand() throws IOException {
         RiskSettings settings = riskOptions.toSettings().withSelection(conditions, groupNames);
         MarketDataFiles marketDataFiles = riskOptions.toMarketDataFiles();
-        Cut cut = readCut();
+        if (slices != null && vectorsFile == null) {
+            throw new UsageException("--slices requires --vectors-output, the file for 'risk combine'");
+        }
+        try (Cut file = slices == null ? CutFile.readSlices(cutFile) : CutFile.openSlices(cutFile)) {
+            return reportCut(selectSlices(file), settings, marketDataFiles);
+        }
+    }
+
+    private ExitStatus reportCut(Cut cut, RiskSettings settings, MarketDataFiles marketDataFiles) throws IOException {
         SplitMerger merger = new SplitMerger(findSplits(cut));
         addLaterBookings(merger, cut);
         if (splitsFile != null) {
@@ -131,11 +139,7 @@ final class VarCommand extends BaseCommand {
                 : reportSlices(cut, splits, calculators, vectorsFile);
     }
 
-    private Cut readCut() throws IOException {
-        if (slices != null && vectorsFile == null) {
-            throw new UsageException("--slices requires --vectors-output, the file for 'risk combine'");
-        }
-        Cut cut = CutFile.readSlices(cutFile);
+    private Cut selectSlices(Cut cut) {
         SliceRange available = cut.getSlices();
         String description = cutFile + " holds only slices " + available + " of " + cut.getSliceCount();
         if (vectorsFile == null && !cut.hasAllSlices()) {
@@ -283,15 +287,18 @@ final class VarCommand extends BaseCommand {
         Path directory = Files.isRegularFile(endOfDayDirectory)
                 ? endOfDayDirectory.toAbsolutePath().resolveSibling("")
                 : endOfDayDirectory;
-        Cut wholeView = Extract.readTradeDateView(directory);
-        Cut view =
-                wholeView.getSliceCount() == cut.getSliceCount() ? wholeView.selectSlices(cut.getSlices()) : wholeView;
-        BaselineTracker tracker = new BaselineTracker(
-                view, Extract.readTradeDate(directory), report.currency(), Extract.listFinalDates(directory));
+        BaselineTracker tracker;
+        long viewPosition;
+        try (Cut view = Extract.openTradeDateView(directory)) {
+            viewPosition = view.getPosition();
+            tracker = new BaselineTracker(
+                    view.getSliceCount() == cut.getSliceCount() ? view.selectSlices(cut.getSlices()) : view,
+                    Extract.readTradeDate(directory), report.currency(), Extract.listFinalDates(directory));
+        }
         if (!tracker.matchesCut(cut, report.currency())) {
             long expectedPosition = report.cutHeader().previousEndOfDayPosition();
             throw new UsageException(
-                    endOfDayDirectory + " holds cut " + view.getPosition() + ", but the last end of day before "
+                    endOfDayDirectory + " holds cut " + viewPosition + ", but the last end of day before "
                             + cutFile + (expectedPosition == 0 ? " does not exist" : " is cut " + expectedPosition));
         }
         if (tracker.needsHistory(cut)) {
