@@ -62,9 +62,12 @@ public final class SliceRiskBenchmark {
             cut.writeTo(output);
         }
         System.out.printf(
-                "%,d rows on %d cores%n", cut.getRowCount(), Runtime.getRuntime().availableProcessors());
+                "%,d rows on %d cores%n",
+                cut.getRowCount(), Runtime.getRuntime().availableProcessors());
         MarketData marketData = measure(
-                "market data", 1, () -> new MarketData(new MarketDataFiles(prices, model, null, 250, CsvOptions.DEFAULT)));
+                "market data",
+                1,
+                () -> new MarketData(new MarketDataFiles(prices, model, null, 250, CsvOptions.DEFAULT)));
         RiskCalculator calculator = new RiskCalculator(marketData, RiskSettings.DEFAULT, RetiredInstruments.NONE);
         Callable<SliceReport> computation = () -> calculator.computeSlices(
                 cut, cut.getChecksum(), List.of(), SplitHistory.EMPTY.withLaterSplitsListed(), false);
@@ -92,21 +95,24 @@ public final class SliceRiskBenchmark {
                 .filter(row -> BOOK.getRank(row) < ROW_COUNT)
                 .map(row -> BOOK.getInstrumentIndex(row) % series.length)
                 .toArray();
-        measure("limit: the product alone", RUN_COUNT, () -> IntStream.range(0, (int) (rowCount / 4096))
-                .parallel()
-                .mapToDouble(block -> {
-                    double[] sums = new double[250];
-                    for (int row = block * 4096; row < (block + 1) * 4096; row += 4) {
-                        addRows(
-                                sums,
-                                series[rowSeries[row]],
-                                series[rowSeries[row + 1]],
-                                series[rowSeries[row + 2]],
-                                series[rowSeries[row + 3]]);
-                    }
-                    return sums[block % 250];
-                })
-                .sum());
+        measure(
+                "limit: the product alone",
+                RUN_COUNT,
+                () -> IntStream.range(0, (int) (rowCount / 4096))
+                        .parallel()
+                        .mapToDouble(block -> {
+                            double[] sums = new double[250];
+                            for (int row = block * 4096; row < (block + 1) * 4096; row += 4) {
+                                addRows(
+                                        sums,
+                                        series[rowSeries[row]],
+                                        series[rowSeries[row + 1]],
+                                        series[rowSeries[row + 2]],
+                                        series[rowSeries[row + 3]]);
+                            }
+                            return sums[block % 250];
+                        })
+                        .sum());
     }
 
     private static void addRows(double[] sums, double[] first, double[] second, double[] third, double[] fourth) {
@@ -163,8 +169,7 @@ public final class SliceRiskBenchmark {
                     .sum();
             slices.add(new SlicePiece(slices.size(), piece.computeHash(), new SliceSummary(rowCount, 0, 0)));
         }
-        CutRoot root =
-                new CutRoot(1, pieces.get(0).computeHash(), pieces.get(1).computeHash(), slices);
+        CutRoot root = new CutRoot(1, pieces.get(0).computeHash(), pieces.get(1).computeHash(), slices);
         return new Cut(root, SliceRange.ofAll(SLICE_COUNT), pieces, null);
     }
 

@@ -57,8 +57,8 @@ public record ReportDirectory(Path path, long keptRunCount) {
         return VectorFiles.listFiles(List.of(getRunDirectory(startTime)));
     }
 
-    /** Returns whether the names of a run's files of vectors cover all slices. */
-    boolean hasAllSlices(Instant startTime, int sliceCount) throws IOException {
+    /** Returns true once for a run, to the first worker that finds the vectors of all slices. */
+    boolean claimCombination(Instant startTime, int sliceCount) throws IOException {
         BitSet covered = new BitSet();
         for (Path file : listVectorsFiles(startTime)) {
             Matcher name = VECTORS_NAME.matcher(String.valueOf(file.getFileName()));
@@ -67,7 +67,8 @@ public record ReportDirectory(Path path, long keptRunCount) {
                 covered.set(slices.first(), slices.last() + 1);
             }
         }
-        return covered.nextClearBit(0) >= sliceCount;
+        return covered.nextClearBit(0) >= sliceCount
+                && getClaimFile(startTime).toFile().createNewFile();
     }
 
     /** Deletes the files of {@code slices} from all but the newest runs that have them, and each directory that becomes empty. */
@@ -88,6 +89,7 @@ public record ReportDirectory(Path path, long keptRunCount) {
         for (Instant startTime : oldRuns) {
             Files.deleteIfExists(getVectorsFile(startTime, slices));
             Files.deleteIfExists(getAccountsFile(startTime, slices));
+            Files.deleteIfExists(getClaimFile(startTime));
             try {
                 Files.deleteIfExists(getRunDirectory(startTime));
             } catch (DirectoryNotEmptyException e) {
@@ -116,6 +118,10 @@ public record ReportDirectory(Path path, long keptRunCount) {
         Duration elapsed = Duration.ofNanos(System.nanoTime() - startNs);
         return new RiskRun(
                 RiskRun.Status.FAILED, startTime, elapsed, getReportFile(startTime), null, null, null, error);
+    }
+
+    private Path getClaimFile(Instant startTime) {
+        return getRunDirectory(startTime).resolve(".combined");
     }
 
     private Path getRunDirectory(Instant startTime) {

@@ -94,7 +94,7 @@ final class SliceWatcher implements AutoCloseable {
             return new SliceRun(
                     slices,
                     ownRun,
-                    directory.hasAllSlices(startTime, sliceCount) ? combineSlices(startTime, startNs) : null);
+                    directory.claimCombination(startTime, sliceCount) ? combineSlices(startTime, startNs) : null);
         } catch (IOException | RuntimeException e) {
             return new SliceRun(
                     slices, ownRun, directory.recordFailure(startTime, startNs, ErrorReporter.describeFailure(e)));
@@ -125,7 +125,6 @@ final class SliceWatcher implements AutoCloseable {
         return describeRun(report, baseline, vectorsFile, startTime, startNs);
     }
 
-    /** Two workers that finish together may both do this, with the same figures. */
     private RiskRun combineSlices(Instant startTime, long startNs) throws IOException {
         CombinedReport combined = VectorFiles.combineFiles(directory.listVectorsFiles(startTime));
         RiskRun run = describeRun(

@@ -293,13 +293,15 @@ final class VarCommand extends BaseCommand {
             viewPosition = view.getPosition();
             tracker = new BaselineTracker(
                     view.getSliceCount() == cut.getSliceCount() ? view.selectSlices(cut.getSlices()) : view,
-                    Extract.readTradeDate(directory), report.currency(), Extract.listFinalDates(directory));
+                    Extract.readTradeDate(directory),
+                    report.currency(),
+                    Extract.listFinalDates(directory));
         }
         if (!tracker.matchesCut(cut, report.currency())) {
             long expectedPosition = report.cutHeader().previousEndOfDayPosition();
             throw new UsageException(
-                    endOfDayDirectory + " holds cut " + viewPosition + ", but the last end of day before "
-                            + cutFile + (expectedPosition == 0 ? " does not exist" : " is cut " + expectedPosition));
+                    endOfDayDirectory + " holds cut " + viewPosition + ", but the last end of day before " + cutFile
+                            + (expectedPosition == 0 ? " does not exist" : " is cut " + expectedPosition));
         }
         if (tracker.needsHistory(cut)) {
             if (!clientOptions.hasConfigFile()) {

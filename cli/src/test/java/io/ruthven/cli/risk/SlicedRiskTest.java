@@ -46,14 +46,22 @@ class SlicedRiskTest {
     static void startCluster() throws IOException {
         cluster = ClusterFixture.start(
                 directory,
-                LocalClusterSettings.DEFAULT.withReplicaCount(1).withShardCount(3).withSliceCount(4));
+                LocalClusterSettings.DEFAULT
+                        .withReplicaCount(1)
+                        .withShardCount(3)
+                        .withSliceCount(4));
         loadCsv("instruments", "instrument_id,symbol,multiplier\n1,ACME,1\n2,OIL,1000\n");
         loadCsv("accounts", formatRows("account_id,name,desk", id -> id + ",=A" + id + "," + "d".repeat(id % 3)));
-        loadCsv("marks", "instrument_id,mark\n1,50\n2,75.85\n", "--marks-version=close", "--as-of=2024-01-31T21:00:00Z");
+        loadCsv(
+                "marks",
+                "instrument_id,mark\n1,50\n2,75.85\n",
+                "--marks-version=close",
+                "--as-of=2024-01-31T21:00:00Z");
         loadFills("2024-01-31");
         cluster.runJson("eod", "--trade-date=2024-01-31", "--output-directory", directory.resolve("eod"));
         loadFills("2024-02-01");
-        prices = cluster.writeCsv("prices", "date,ACME,OIL\n2024-01-29,52,76.8\n2024-01-30,49,77.8\n2024-01-31,50,75.85\n");
+        prices = cluster.writeCsv(
+                "prices", "date,ACME,OIL\n2024-01-29,52,76.8\n2024-01-30,49,77.8\n2024-01-31,50,75.85\n");
     }
 
     @AfterAll
@@ -68,15 +76,24 @@ class SlicedRiskTest {
         Path vectors = directory.resolve("vectors");
         cluster.runJson("cut", "create", "--request-id=run", "--output", wholeCut);
         cluster.runJson("cut", "create", "--request-id=run", "--slices=1-3", "--output", partCut);
-        JsonNode whole = runVar(wholeCut, "--accounts-output", directory.resolve("whole.csv")).assertExitStatus(0).getJson();
+        JsonNode whole = runVar(wholeCut, "--accounts-output", directory.resolve("whole.csv"))
+                .assertExitStatus(0)
+                .getJson();
 
         runVar(partCut, "--vectors-output", vectors.resolve("b.risk"), "--accounts-output", directory.resolve("b.csv"))
                 .assertExitStatus(0);
-        assertThat(runCommand("risk", "combine", vectors).assertExitStatus(1).err()).contains("slices 0-0", "missing");
-        runVar(wholeCut, "--slices=0", "--vectors-output", vectors.resolve("a.risk"), "--accounts-output", directory.resolve("a.csv"))
+        assertThat(runCommand("risk", "combine", vectors).assertExitStatus(1).err())
+                .contains("slices 0-0", "missing");
+        runVar(
+                        wholeCut,
+                        "--slices=0",
+                        "--vectors-output",
+                        vectors.resolve("a.risk"),
+                        "--accounts-output",
+                        directory.resolve("a.csv"))
                 .assertExitStatus(0);
 
-        JsonNode combined = CommandResult.runJson("risk", "combine", vectors);
+        JsonNode combined = CommandResult.runJson("risk", "combine", "--json", vectors);
         assertThat(selectCommonFields(combined)).isEqualTo(selectCommonFields(whole));
         assertThat(combined.at("/firm/profit_since_eod").isString()).isTrue();
         assertThat(combined.get("row_count").asInt()).isEqualTo(ACCOUNT_COUNT);
@@ -97,7 +114,9 @@ class SlicedRiskTest {
                         first.get("es").toString()));
 
         assertThat(runVar(partCut).assertExitStatus(2).err()).contains("only slices 1-3 of 4", "--vectors-output");
-        assertThat(runVar(partCut, "--slices=0-1", "--vectors-output", directory.resolve("refused")).assertExitStatus(2).err())
+        assertThat(runVar(partCut, "--slices=0-1", "--vectors-output", directory.resolve("refused"))
+                        .assertExitStatus(2)
+                        .err())
                 .contains("only slices 1-3 of 4");
         assertThat(runCommand("risk", "combine", prices).assertExitStatus(1).err())
                 .contains(prices + ": not a file of risk vectors");
@@ -121,7 +140,8 @@ class SlicedRiskTest {
                 JsonNode latest = JsonMapper.shared().readTree(output.resolve("latest"));
                 Path cutFile = directory.resolve("watched.cut");
                 cluster.runJson("cut", "get", latest.get("position"), "--output", cutFile);
-                assertThat(selectCommonFields(latest)).isEqualTo(selectCommonFields(runVar(cutFile).getJson()));
+                assertThat(selectCommonFields(latest))
+                        .isEqualTo(selectCommonFields(runVar(cutFile).getJson()));
             }
         }
         assertThat(output.toFile().list())
@@ -132,11 +152,24 @@ class SlicedRiskTest {
     void watchTakesAnySetOfSlices() throws IOException {
         Path output = directory.resolve("one-process");
         List<Object> arguments = new ArrayList<>(List.of(
-                "risk", "watch", "--window=2", "--prices", prices, "--output-directory", output, "--interval=1h", "--count=1"));
-        assertThat(runWith(arguments, "--slices=0-2,2").assertExitStatus(2).err()).contains("slice 2 twice");
+                "risk",
+                "watch",
+                "--window=2",
+                "--prices",
+                prices,
+                "--output-directory",
+                output,
+                "--interval=1h",
+                "--count=1"));
+        assertThat(runWith(arguments, "--slices=0-2,2").assertExitStatus(2).err())
+                .contains("slice 2 twice");
         assertThat(runWith(arguments, "--slices=4").assertExitStatus(2).err()).contains("slices 0-3");
-        assertThat(runWith(arguments, "--slices=3,0,1-2").assertExitStatus(0).out()).contains("slices 1-2", "VaR");
-        assertThat(JsonMapper.shared().readTree(output.resolve("latest")).get("row_count").asInt())
+        assertThat(runWith(arguments, "--slices=3,0,1-2").assertExitStatus(0).out())
+                .contains("slices 1-2", "VaR");
+        assertThat(JsonMapper.shared()
+                        .readTree(output.resolve("latest"))
+                        .get("row_count")
+                        .asInt())
                 .isEqualTo(ACCOUNT_COUNT);
     }
 
@@ -170,12 +203,23 @@ class SlicedRiskTest {
 
     private static CommandResult runVar(Path cutFile, Object... options) {
         return runWith(
-                List.of("risk", "var", "--json", "--window=2", "--prices", prices, "--cut", cutFile, "--eod", directory.resolve("eod")),
+                List.of(
+                        "risk",
+                        "var",
+                        "--json",
+                        "--window=2",
+                        "--prices",
+                        prices,
+                        "--cut",
+                        cutFile,
+                        "--eod",
+                        directory.resolve("eod")),
                 options);
     }
 
     private static CommandResult runWith(List<Object> arguments, Object... options) {
-        return cluster.runCommand(Stream.concat(arguments.stream(), Stream.of(options)).toArray());
+        return cluster.runCommand(
+                Stream.concat(arguments.stream(), Stream.of(options)).toArray());
     }
 
     private static void loadFills(String tradeDate) {
@@ -184,7 +228,8 @@ class SlicedRiskTest {
                 "fills",
                 formatRows(
                         "trade_date,source,fill_id,account_id,instrument_id,quantity,price",
-                        id -> tradeDate + ",1," + batch + "-" + id + "," + id + "," + (1 + id % 2) + "," + (2 * id - 31) + ",60.1"));
+                        id -> tradeDate + ",1," + batch + "-" + id + "," + id + "," + (1 + id % 2) + "," + (2 * id - 31)
+                                + ",60.1"));
     }
 
     private static String formatRows(String header, IntFunction<String> rowOfAccount) {

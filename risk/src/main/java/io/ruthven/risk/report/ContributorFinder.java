@@ -1,13 +1,13 @@
 package io.ruthven.risk.report;
 
-import java.util.Collections;
-import org.jspecify.annotations.Nullable;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.risk.report.RiskFigures.Contributor;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the largest contributors to the expected shortfall of a set of accounts, from retained rows. One thread uses an instance. */
 final class ContributorFinder {
@@ -47,7 +47,9 @@ final class ContributorFinder {
                         int[] accounts = members.get(task / 2);
                         contributors.set(
                                 task,
-                                task % 2 == 0 ? finder.findTopInstruments(accounts, tail) : finder.findTopAccounts(accounts, tail));
+                                task % 2 == 0
+                                        ? finder.findTopInstruments(accounts, tail)
+                                        : finder.findTopAccounts(accounts, tail));
                     }
                 });
         List<@Nullable RiskFigures> figures = new ArrayList<>();
@@ -90,7 +92,8 @@ final class ContributorFinder {
             // An account contributes at most its own expected shortfall, which rules out the small ones.
             if (-results.shortfalls[account] < negatedLosses.getThreshold()) {
                 results.visitRows(
-                        account, (rows, start, end) -> negatedLosses.offerValue(-sumLosses(rows, start, end, tail), account));
+                        account,
+                        (rows, start, end) -> negatedLosses.offerValue(-sumLosses(rows, start, end, tail), account));
             }
         }
         List<Contributor> contributors = new ArrayList<>();

@@ -1,7 +1,6 @@
 package io.ruthven.risk.report;
 
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +26,7 @@ public record RiskFigures(
     }
 
     static @Nullable RiskFigures ofTotals(
-            Totals totals,
-            RiskSettings settings,
-            List<Contributor> topInstruments,
-            List<Contributor> topAccounts) {
+            Totals totals, RiskSettings settings, List<Contributor> topInstruments, List<Contributor> topAccounts) {
         Amounts amounts = totals.amounts();
         if (amounts == null) {
             return null;

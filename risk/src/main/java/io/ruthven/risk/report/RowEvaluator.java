@@ -18,10 +18,10 @@ final class RowEvaluator {
     private int firstRow;
     private double[] weights = {};
     private int[] seriesIndexes = {};
- private long[] quantityWords = {};
- private long[] cashWords = {};
- private int[] sourceSeriesIndexes = {};
- private double[] profitBounds = {};
+    private long[] quantityWords = {};
+    private long[] cashWords = {};
+    private int[] sourceSeriesIndexes = {};
+    private double[] profitBounds = {};
 
     /** False if no loaded row lacks an input. */
     private boolean mayLackInput;
@@ -37,10 +37,10 @@ final class RowEvaluator {
         if (weights.length < end - start) {
             weights = new double[end - start];
             seriesIndexes = new int[end - start];
- quantityWords = new long[end - start];
- cashWords = new long[end - start];
- sourceSeriesIndexes = new int[end - start];
- profitBounds = new double[end - start];
+            quantityWords = new long[end - start];
+            cashWords = new long[end - start];
+            sourceSeriesIndexes = new int[end - start];
+            profitBounds = new double[end - start];
         }
         boolean lacksInput = false;
         for (int row = start; row < end; row++) {
@@ -48,10 +48,10 @@ final class RowEvaluator {
             long quantity = source.quantities[row];
             int series = quantity == 0 ? ScenarioMatrix.ZERO_SERIES : matrix.getSeriesIndex(instrument);
             weights[row - start] = quantity * matrix.getFactor(instrument);
- quantityWords[row - start] = matrix.getQuantityWord(instrument);
- cashWords[row - start] = matrix.getCashWord(instrument);
+            quantityWords[row - start] = matrix.getQuantityWord(instrument);
+            cashWords[row - start] = matrix.getCashWord(instrument);
             seriesIndexes[row - start] = series;
- sourceSeriesIndexes[row - start] = matrix.getSourceSeriesIndex(instrument);
+            sourceSeriesIndexes[row - start] = matrix.getSourceSeriesIndex(instrument);
             lacksInput |= series == ScenarioMatrix.ZERO_SERIES && lacksInput(row);
         }
         mayLackInput = lacksInput;
@@ -71,7 +71,13 @@ final class RowEvaluator {
 
     void addAmounts(int start, int end, RowSums sums) {
         for (int row = start; row < end; row++) {
-            sums.addRow(rows.instrumentIndexes[row], rows.quantities[row], rows.cashHighs[row], rows.cashLows[row], quantityWords[row - firstRow], cashWords[row - firstRow]);
+            sums.addRow(
+                    rows.instrumentIndexes[row],
+                    rows.quantities[row],
+                    rows.cashHighs[row],
+                    rows.cashLows[row],
+                    quantityWords[row - firstRow],
+                    cashWords[row - firstRow]);
         }
     }
 
@@ -84,7 +90,10 @@ final class RowEvaluator {
             double[][] segmentProfits = new double[(end - start - 1) / ROWS_PER_SEGMENT + 1][profits.length];
             ParallelLoop.forEachIndex(segmentProfits.length, segment -> {
                 int segmentStart = start + segment * ROWS_PER_SEGMENT;
-                addRows(segmentStart, segmentStart + Math.min(ROWS_PER_SEGMENT, end - segmentStart), segmentProfits[segment]);
+                addRows(
+                        segmentStart,
+                        segmentStart + Math.min(ROWS_PER_SEGMENT, end - segmentStart),
+                        segmentProfits[segment]);
             });
             for (double[] summand : segmentProfits) {
                 ScenarioMatrix.addScaled(profits, 1, summand);
@@ -101,7 +110,7 @@ final class RowEvaluator {
         double highestBound = 0;
         for (int offset = start - firstRow; offset < end - firstRow; offset++) {
             if (profitBounds[offset] > highestBound) {
- highestBound = profitBounds[offset];
+                highestBound = profitBounds[offset];
                 riskiestOffset = offset;
             }
         }
@@ -110,7 +119,8 @@ final class RowEvaluator {
             return;
         }
         int series = sourceSeriesIndexes[riskiestOffset];
-        tail.selectWorst(profits, matrix.seeds.scenarioIndexes, matrix.seeds.getOffset(series, weights[riskiestOffset]));
+        tail.selectWorst(
+                profits, matrix.seeds.scenarioIndexes, matrix.seeds.getOffset(series, weights[riskiestOffset]));
     }
 
     void offerContributions(int start, int end, LossTail tail, LowestValues negatedLosses) {

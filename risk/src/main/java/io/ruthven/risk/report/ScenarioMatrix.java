@@ -50,7 +50,11 @@ final class ScenarioMatrix {
     private final boolean hasAllRates;
 
     ScenarioMatrix(
-            InstrumentTable instruments, Prices prices, ScenarioSet scenarios, TailSeeds seeds, Set<String> constantRateCurrencies) {
+            InstrumentTable instruments,
+            Prices prices,
+            ScenarioSet scenarios,
+            TailSeeds seeds,
+            Set<String> constantRateCurrencies) {
         this.seeds = seeds;
         this.instruments = instruments;
         this.prices = prices;
@@ -148,7 +152,8 @@ final class ScenarioMatrix {
     }
 
     private void setSeriesIndex(int instrument, int seriesIndex) {
-        words[instrument * WORD_COUNT + SERIES_WORD] = (long) scenarios.getSeriesIndex(instrument) << Integer.SIZE | seriesIndex;
+        words[instrument * WORD_COUNT + SERIES_WORD] =
+                (long) scenarios.getSeriesIndex(instrument) << Integer.SIZE | seriesIndex;
     }
 
     /** Gives the instruments whose exchange rate moves one series for each pair of a price series and a currency. */

@@ -24,18 +24,19 @@ final class TailSeeds {
         tailLength = length <= MAX_TAIL_LENGTH ? length : 0;
         List<@Nullable Series> series = scenarios.listSeries();
         scenarioIndexes = new int[Math.multiplyExact(2 * series.size(), tailLength)];
-        ParallelLoop.forEachIndex(tailLength == 0 ? 0 : series.size(), () -> new LowestValues(length), (worst, index) -> {
-            Series known = series.get(index);
-            for (int sign = 1; known != null && sign >= -1; sign -= 2) {
-                worst.clear();
-                for (int scenario = 0; scenario < scenarioCount; scenario++) {
-                    worst.offerValue(sign * known.values()[scenario], scenario);
-                }
-                for (int rank = 0; rank < worst.getCount(); rank++) {
-                    scenarioIndexes[getOffset(index, sign) + rank] = worst.getIndex(rank);
-                }
-            }
-        });
+        ParallelLoop.forEachIndex(
+                tailLength == 0 ? 0 : series.size(), () -> new LowestValues(length), (worst, index) -> {
+                    Series known = series.get(index);
+                    for (int sign = 1; known != null && sign >= -1; sign -= 2) {
+                        worst.clear();
+                        for (int scenario = 0; scenario < scenarioCount; scenario++) {
+                            worst.offerValue(sign * known.values()[scenario], scenario);
+                        }
+                        for (int rank = 0; rank < worst.getCount(); rank++) {
+                            scenarioIndexes[getOffset(index, sign) + rank] = worst.getIndex(rank);
+                        }
+                    }
+                });
     }
 
     /** Returns where the scenarios of a position with {@code weight} in a series of the {@link ScenarioSet} start. */

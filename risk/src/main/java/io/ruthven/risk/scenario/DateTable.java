@@ -1,10 +1,5 @@
 package io.ruthven.risk.scenario;
 
-import java.util.NavigableMap;
-import io.ruthven.csv.CsvColumn;
-import io.ruthven.csv.CsvException;
-import io.ruthven.csv.CsvField;
-import io.ruthven.csv.CsvInput;
 import io.ruthven.csv.CsvOptions;
 import io.ruthven.csv.booking.NameIndex;
 import io.ruthven.protocol.command.Symbols;
@@ -14,10 +9,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
+import java.util.NavigableMap;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -125,8 +119,8 @@ final class DateTable {
                 throw new MissingDataException(row.errors()
                         .getOrDefault(
                                 columnIndex,
-                                file + row.location() + ", field " + columnNames.get(columnIndex)
-                                        + ": no value for " + dates.get(i)));
+                                file + row.location() + ", field " + columnNames.get(columnIndex) + ": no value for "
+                                        + dates.get(i)));
             }
         }
         return values;

@@ -1,17 +1,17 @@
 package io.ruthven.risk.scenario;
 
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.util.Arrays;
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvException;
 import io.ruthven.csv.CsvInput;
 import io.ruthven.csv.CsvOptions;
 import io.ruthven.protocol.FileChecksums;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 
 /** A private copy of an input file, so that its checksum is that of the bytes that are parsed. */

@@ -21,7 +21,13 @@ public final class RowSums {
     }
 
     public void addRow(int instrument, long quantity, long cashHigh, long cashLow) {
-        addRow(instrument, quantity, cashHigh, cashLow, quantityValues.getCompact(instrument), cashValues.getCompact(instrument));
+        addRow(
+                instrument,
+                quantity,
+                cashHigh,
+                cashLow,
+                quantityValues.getCompact(instrument),
+                cashValues.getCompact(instrument));
     }
 
     /** Does the same without a lookup. The last two arguments are the instrument's words in the {@link UnitValues}. */
@@ -33,7 +39,8 @@ public final class RowSums {
     /** Undoes {@link #addRow}. */
     public void removeRow(int instrument, long quantity, long cashHigh, long cashLow) {
         cash.subtractProduct(cashHigh, cashLow, instrument);
-        selectExposure(instrument, quantity, quantityValues.getCompact(instrument)).subtractProduct(quantity >> 63, quantity, instrument);
+        selectExposure(instrument, quantity, quantityValues.getCompact(instrument))
+                .subtractProduct(quantity >> 63, quantity, instrument);
     }
 
     /** {@code other} has the same unit values. */

@@ -81,8 +81,10 @@ class RiskCombinerTest {
             }
             RiskReport oneSlice = computeWhole(unsliced);
             assertThat(describeAccounts(oneSlice)).isEqualTo(describeAccounts(whole));
-            assertThat(oneSlice.firm().amounts().profit()).isEqualByComparingTo(whole.firm().amounts().profit());
-            assertThat(oneSlice.firm().scenarioProfits()).containsExactly(whole.firm().scenarioProfits(), within(1e-3));
+            assertThat(oneSlice.firm().amounts().profit())
+                    .isEqualByComparingTo(whole.firm().amounts().profit());
+            assertThat(oneSlice.firm().scenarioProfits())
+                    .containsExactly(whole.firm().scenarioProfits(), within(1e-3));
             assertTailsEqualASort(whole);
         }
     }
@@ -145,7 +147,9 @@ class RiskCombinerTest {
         RiskReport combined = combineHalves(cut);
         assertThat(combined.firm()).isNull();
         assertThat(combined.desks()).map(desk -> desk.figures() != null).containsExactly(true, false);
-        assertThat(combined.missingInputs()).hasSize(1).isEqualTo(computeWhole(cut).missingInputs());
+        assertThat(combined.missingInputs())
+                .hasSize(1)
+                .isEqualTo(computeWhole(cut).missingInputs());
     }
 
     @Test
@@ -223,11 +227,13 @@ class RiskCombinerTest {
         }
         book.addRate("EUR", "USD", "1.0853");
         for (int index = 0; index < 1500; index++) {
-            int accountId = book.addAccount(List.of("RATES", "", "equities", "Rates").get(index % 4));
+            int accountId =
+                    book.addAccount(List.of("RATES", "", "equities", "Rates").get(index % 4));
             int rowCount = index == 700 ? instruments.size() : index % 50 == 0 ? 4000 : random.nextInt(7);
             int first = random.nextInt(instruments.size() - rowCount + 1);
             for (Instrument instrument : instruments.subList(first, first + rowCount)) {
-                book.addRow(accountId, instrument, Integer.toString(random.nextInt(-9, 10)), random.nextInt(999) + ".01");
+                book.addRow(
+                        accountId, instrument, Integer.toString(random.nextInt(-9, 10)), random.nextInt(999) + ".01");
             }
         }
         StringBuilder prices = new StringBuilder("date,EURUSD");
@@ -235,7 +241,8 @@ class RiskCombinerTest {
         for (int day = 0; day <= MarketDataFiles.DEFAULT_WINDOW; day++) {
             prices.append('\n').append(LocalDate.of(2023, 1, 1).plusDays(day));
             // Few distinct prices give equal profits in many scenarios.
-            random.ints(seriesCount + 1, 95, 105).forEach(price -> prices.append(',').append(price));
+            random.ints(seriesCount + 1, 95, 105)
+                    .forEach(price -> prices.append(',').append(price));
         }
         loadPrices(prices.toString(), model.toString(), MarketDataFiles.DEFAULT_WINDOW);
         return book.renderCut();
@@ -307,12 +314,14 @@ class RiskCombinerTest {
     }
 
     private RiskReport combineHalves(Cut cut) {
-        return combinePartials(List.of(computePartial(cut, "0-3"), computePartial(cut, "4-7"))).report();
+        return combinePartials(List.of(computePartial(cut, "0-3"), computePartial(cut, "4-7")))
+                .report();
     }
 
     private static CombinedReport combinePartials(List<PartialReport> partials) {
         RiskCombiner combiner = new RiskCombiner();
-        partials.forEach(partial -> combiner.addPartial("worker " + partial.totals().slices(), partial));
+        partials.forEach(
+                partial -> combiner.addPartial("worker " + partial.totals().slices(), partial));
         return combiner.combinePartials();
     }
 
@@ -338,7 +347,8 @@ class RiskCombinerTest {
                         risk -> risk.account().id(),
                         risk -> risk.figures() == null
                                 ? "incomplete"
-                                : describeFigures(risk.figures()) + risk.figures().topInstruments()));
+                                : describeFigures(risk.figures())
+                                        + risk.figures().topInstruments()));
     }
 
     private static String describeVector(RiskFigures figures) {

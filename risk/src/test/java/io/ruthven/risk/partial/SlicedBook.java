@@ -27,10 +27,14 @@ final class SlicedBook {
 
     static Cut divideCut(Cut cut, int sliceCount) {
         List<CutPart> reference = new ArrayList<>(SectionWriter.encodeParts(
-                PieceSection.INSTRUMENTS, cut.decodeInstrumentEntries(), InstrumentEntry::getId, InstrumentEntry::encode));
-        reference.addAll(SectionWriter.encodeParts(PieceSection.MARKS, cut.decodeMarks(), Mark::instrumentId, Mark::encode));
+                PieceSection.INSTRUMENTS,
+                cut.decodeInstrumentEntries(),
+                InstrumentEntry::getId,
+                InstrumentEntry::encode));
         reference.addAll(
-                SectionWriter.encodeParts(PieceSection.EXCHANGE_RATES, cut.decodeExchangeRates(), ExchangeRate::encode));
+                SectionWriter.encodeParts(PieceSection.MARKS, cut.decodeMarks(), Mark::instrumentId, Mark::encode));
+        reference.addAll(SectionWriter.encodeParts(
+                PieceSection.EXCHANGE_RATES, cut.decodeExchangeRates(), ExchangeRate::encode));
         List<CutPiece> pieces =
                 new ArrayList<>(List.of(new CutPiece(List.of(cut.getHeader().toPiecePart())), new CutPiece(reference)));
         List<SlicePiece> slices = new ArrayList<>();
@@ -42,7 +46,8 @@ final class SlicedBook {
             pieces.add(piece);
             slices.add(new SlicePiece(slice, piece.computeHash(), new SliceSummary(rowCount, 0, 0)));
         }
-        CutRoot root = new CutRoot(cut.getPosition(), pieces.get(0).computeHash(), pieces.get(1).computeHash(), slices);
+        CutRoot root = new CutRoot(
+                cut.getPosition(), pieces.get(0).computeHash(), pieces.get(1).computeHash(), slices);
         return new Cut(root, SliceRange.ofAll(sliceCount), pieces, null);
     }
 
@@ -59,7 +64,11 @@ final class SlicedBook {
         for (boolean hasRow = true; hasRow; ) {
             hasRow = rows.advance();
             if (hasRow && Slices.getSlice(rows.getAccountId(), sliceCount) == slice) {
-                chunk.addRow(rows.getKey(), rows.getQuantity(), rows.getCash().high(), rows.getCash().low());
+                chunk.addRow(
+                        rows.getKey(),
+                        rows.getQuantity(),
+                        rows.getCash().high(),
+                        rows.getCash().low());
             }
             if (chunk.getRowCount() >= (hasRow ? RowCodec.CHUNK_ROW_COUNT : 1)) {
                 ByteWriter writer = new ByteWriter();
