@@ -18,12 +18,12 @@ import io.ruthven.shard.file.SliceFiles;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -81,6 +81,11 @@ final class CheckpointWriter {
         return job;
     }
 
+    /** Returns whether the current checkpoint has yet to encode the file. */
+    boolean isComputingFile(SliceFileName name) {
+        return job != null && job.watermark.position() == name.position() && job.slices.contains(name.slice());
+    }
+
     private boolean needsFile(Watermark watermark, int slice) {
         SliceFileName name = new SliceFileName(watermark, slice);
         SliceStatus status = context.link.getStatus();
@@ -118,7 +123,10 @@ final class CheckpointWriter {
     private final class Job implements EventTask {
         private final Watermark watermark;
         private final Runnable onProgress;
-        private final Set<Integer> slices = new HashSet<>();
+
+        /** The slices that are not yet encoded. */
+        private final Set<Integer> slices = new ConcurrentSkipListSet<>();
+
         private final NavigableMap<Integer, SliceSnapshot> snapshots = new ConcurrentSkipListMap<>();
         private final Map<Integer, Long> changeDigests = new HashMap<>();
         private final List<SliceFile> writtenFiles = new ArrayList<>();
@@ -178,6 +186,7 @@ final class CheckpointWriter {
             }
             loop.execute(() -> {
                 encodingCount--;
+                slices.remove(slice);
                 encodedNs = getNowNs();
                 changeDigests.put(slice, snapshot.getChangeDigest());
                 writeImage(new SliceFileName(watermark, slice), image);

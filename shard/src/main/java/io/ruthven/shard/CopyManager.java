@@ -1,5 +1,6 @@
 package io.ruthven.shard;
 
+import io.ruthven.shard.file.SliceFileName;
 import io.ruthven.protocol.command.AssignCopy;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.DescribeCut;
@@ -170,6 +171,11 @@ final class CopyManager implements FeedApplier.Host, FileKeeper.Host {
     @Override
     public List<Integer> listRankedSlices() {
         return assignment.slices();
+    }
+
+    @Override
+    public boolean isComputingFile(SliceFileName name) {
+        return listFeeds().stream().anyMatch(applier -> applier.isComputingFile(name));
     }
 
     @Override

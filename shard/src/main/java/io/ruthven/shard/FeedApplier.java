@@ -1,5 +1,6 @@
 package io.ruthven.shard;
 
+import io.ruthven.shard.file.SliceFileName;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.feed.FeedListener;
 import io.ruthven.client.feed.FeedSubscription;
@@ -113,6 +114,10 @@ final class FeedApplier implements FeedListener {
     }
 
     /** Returns the position that all row threads have reached. Each cut up to it is kept, or has been dropped. */
+    boolean isComputingFile(SliceFileName name) {
+        return checkpoints.isComputingFile(name);
+    }
+
     Watermark getAppliedWatermark() {
         return applied;
     }

@@ -23,6 +23,9 @@ final class FileKeeper {
         /** Returns the position that the running copy of {@code slice} has reached, or -1 if there is none. */
         long getCopyPosition(int slice);
 
+        /** Returns whether the running copy has reached the position of {@code name}, but not yet encoded that file. */
+        boolean isComputingFile(SliceFileName name);
+
         /** Reloads the copy from before {@code position}, so that it computes the file there again. */
         void rebuildFile(int slice, long position);
     }
@@ -83,13 +86,14 @@ final class FileKeeper {
         }
     }
 
-    /** A copy that has yet to reach a checkpoint will compute its file. */
+    /** A copy that is slower than its peers still computes its own file, because only that shows an error in its rows. */
     private void obtainFiles(FileRetention retention, boolean isDiskFull) {
         int slice = retention.slice();
         for (SliceStatus.Checkpoint checkpoint : retention.listRequiredCheckpoints()) {
             SliceFileName name = retention.getName(checkpoint);
             SliceFile expected = Objects.requireNonNull(checkpoint.findFile(slice));
             if (host.getCopyPosition(slice) < name.position()
+                    || host.isComputingFile(name)
                     || files.isVerified(name, expected)
                     || files.isBusy(name)) {
                 continue;
