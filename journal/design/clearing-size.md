@@ -8,6 +8,7 @@
    generators at `--scale 0.1` give each server about its full-size share.
 3. That leader was saturated. Which of its threads, by what, and what do the changes gain? The same nine machines, with a profiler.
 4. The first full run filled the voters' disks. Does it pass with the account bitmap and the fixes below, by downloads and by live books?
+5. With [a CPU for the sequencer](sequencer-cpu.md) and reports admitted first, does it sustain the rate, and what limits the snapshot, the cut and the risk report then?
 
 All machines are virtual, with 8 cores and a tunnel for a network. Their processors differ, and their hosts steal up to 4 cores. TLS is on. Every figure is of one run,
 and times are ms. `benchmarks/sharding` has the programs.

@@ -29,6 +29,10 @@ public final class NioPlatform implements Platform {
     private final RandomGenerator random = new SecureRandom();
     private final List<StartedThread> threads = new CopyOnWriteArrayList<>();
     private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
+
+    /** Determined once, because the JVM counts the CPUs of the calling thread, which may be pinned later. */
+    private final boolean hasSpareCores = Platform.hasSpareCores(Runtime.getRuntime().availableProcessors());
+
     private final Executor connector;
     private final HostResolver resolver;
     private @Nullable Executor socketWriters;
@@ -99,7 +103,6 @@ public final class NioPlatform implements Platform {
 
     @Override
     public Executor startLowPriorityPool(String name, int threadCount) {
-        boolean hasSpareCores = Platform.hasSpareCores(Runtime.getRuntime().availableProcessors());
         return new WorkerPool(this, name, threadCount, hasSpareCores ? Thread.MIN_PRIORITY : Thread.NORM_PRIORITY);
     }
 
@@ -149,7 +152,7 @@ public final class NioPlatform implements Platform {
 
     /** Returns the pool for {@link BackgroundWriter}, or null if there are no cores to spare. */
     synchronized @Nullable Executor findSocketWriters() {
-        if (socketWriters == null && Platform.hasSpareCores(Runtime.getRuntime().availableProcessors())) {
+        if (socketWriters == null && hasSpareCores) {
             socketWriters = startWorkerPool("socket-writer", 2);
         }
         return socketWriters;

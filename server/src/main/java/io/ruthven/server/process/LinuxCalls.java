@@ -7,6 +7,7 @@ import com.sun.jna.Pointer;
 import com.sun.jna.ptr.PointerByReference;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.OptionalInt;
 
 /** The calls of Linux that the JDK lacks. The constructor throws {@link LinkageError} if JNA cannot load. */
@@ -17,6 +18,7 @@ final class LinuxCalls {
     private static final int LOCK_EX = 2;
     private static final int LOCK_NB = 4;
     private static final int MADV_POPULATE_WRITE = 23;
+    private static final int MAX_CPU_COUNT = 8192;
 
     private final NativeLibrary process = NativeLibrary.getProcess();
 
@@ -45,8 +47,18 @@ final class LinuxCalls {
     }
 
     void pinThread(int threadId, int cpu) throws IOException {
-        long[] mask = createCpuMask(cpu);
+        setAffinity(threadId, BitSet.valueOf(createCpuMask(cpu)));
+    }
+
+    void setAffinity(int threadId, BitSet cpus) throws IOException {
+        long[] mask = cpus.toLongArray();
         callFunction("sched_setaffinity", threadId, (long) mask.length * Long.BYTES, mask);
+    }
+
+    BitSet getAffinity(int threadId) throws IOException {
+        long[] mask = new long[MAX_CPU_COUNT / Long.SIZE];
+        callFunction("sched_getaffinity", threadId, (long) mask.length * Long.BYTES, mask);
+        return BitSet.valueOf(mask);
     }
 
     Spinner startSpinner(int cpu) throws IOException {

@@ -62,6 +62,8 @@ public final class ReplicaProcess extends ServerProcess {
         if (settings.threads().tunesDiskCpu()) {
             platform.startWorkerPool("disk-cpu", 1)
                     .execute(() -> DiskCpuTuner.tuneDisk(dataDirectory, replica::getActivity, () -> !isClosing));
+            platform.startWorkerPool("sequencer-cpu", 1)
+                    .execute(() -> SequencerCpuTuner.tuneSequencer(() -> !isClosing));
         }
         replica.reserveCutMemory(FIRST_CUT_BYTES);
         replica.setHeapCheck(HeapMonitor::hasFreeBytes);

@@ -4,11 +4,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -18,13 +21,62 @@ import java.util.stream.Stream;
  */
 record SystemFiles(Path root) {
     private static final Pattern ALLOWED_CPUS = Pattern.compile("Cpus_allowed_list:(.*)");
+    private static final Pattern CPU_TIMES = Pattern.compile("(?m)^cpu(\\d+) (.*)");
     private static final Pattern CPU_RANGE = Pattern.compile("(\\d+)(?:-(\\d+))?");
 
     List<Integer> findThreadIds(String threadName) throws IOException {
+        return listThreadIds().stream()
+                .filter(threadId -> hasName(root.resolve("proc/self/task/" + threadId), threadName))
+                .toList();
+    }
+
+    List<Integer> listThreadIds() throws IOException {
         return listDirectory(root.resolve("proc/self/task")).stream()
-                .filter(task -> hasName(task, threadName))
                 .map(task -> Integer.valueOf(task.getFileName().toString()))
                 .toList();
+    }
+
+    /** Returns for how long a thread of this process has run, and then for how long it has waited for a CPU. */
+    long[] readRunAndWaitNs(int threadId) throws IOException {
+        return parseNumbers(Files.readString(root.resolve("proc/self/task/" + threadId + "/schedstat")), 0, 2);
+    }
+
+    /** Returns the sum of {@code utime} and {@code stime} of proc_pid_stat(5). */
+    long readProcessTicks() throws IOException {
+        String stat = Files.readString(root.resolve("proc/self/stat"));
+        return Arrays.stream(parseNumbers(stat.substring(stat.lastIndexOf(')') + 1), 11, 13))
+                .sum();
+    }
+
+    /** Returns the sum of the user, nice and system times of {@code cpus}. */
+    long readBusyTicks(BitSet cpus) throws IOException {
+        return readCpuTicks(cpus, 0, 3).values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    /** Returns the one of {@code cpus} that has spent the least time in interrupts. */
+    int selectLeastInterruptedCpu(BitSet cpus) throws IOException {
+        return readCpuTicks(cpus, 5, 7).entrySet().stream()
+                .min(Map.Entry.comparingByValue())
+                .map(Map.Entry::getKey)
+                .orElse(cpus.nextSetBit(0));
+    }
+
+    /** Sums a range of the columns of proc_stat(5) for each CPU. */
+    private Map<Integer, Long> readCpuTicks(BitSet cpus, int firstColumn, int endColumn) throws IOException {
+        return CPU_TIMES
+                .matcher(Files.readString(root.resolve("proc/stat")))
+                .results()
+                .filter(line -> cpus.get(Integer.parseInt(line.group(1))))
+                .collect(Collectors.toMap(
+                        line -> Integer.valueOf(line.group(1)),
+                        line -> Arrays.stream(parseNumbers(line.group(2), firstColumn, endColumn))
+                                .sum()));
+    }
+
+    private static long[] parseNumbers(String fields, int firstIndex, int endIndex) {
+        return Arrays.stream(fields.strip().split(" +", -1), firstIndex, endIndex)
+                .mapToLong(Long::parseLong)
+                .toArray();
     }
 
     /** Returns the CPU that completes the requests of the device, if there is one and this process may use it. */
