@@ -1,6 +1,5 @@
 package io.ruthven.shard;
 
-import io.ruthven.shard.file.SliceFileName;
 import io.ruthven.protocol.command.AssignCopy;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.DescribeCut;
@@ -16,6 +15,7 @@ import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.shard.SliceCopies.Copy;
 import io.ruthven.shard.extension.EventTask;
+import io.ruthven.shard.file.SliceFileName;
 import io.ruthven.shard.file.SliceFiles;
 import java.util.Collection;
 import java.util.List;

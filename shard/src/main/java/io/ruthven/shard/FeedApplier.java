@@ -1,6 +1,5 @@
 package io.ruthven.shard;
 
-import io.ruthven.shard.file.SliceFileName;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.feed.FeedListener;
 import io.ruthven.client.feed.FeedSubscription;
@@ -15,6 +14,7 @@ import io.ruthven.rows.slice.Slice;
 import io.ruthven.rows.slice.SliceSnapshot;
 import io.ruthven.shard.SliceCopies.Copy;
 import io.ruthven.shard.extension.EventTask;
+import io.ruthven.shard.file.SliceFileName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;

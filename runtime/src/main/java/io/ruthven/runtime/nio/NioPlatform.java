@@ -31,7 +31,8 @@ public final class NioPlatform implements Platform {
     private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
 
     /** Determined once, because the JVM counts the CPUs of the calling thread, which may be pinned later. */
-    private final boolean hasSpareCores = Platform.hasSpareCores(Runtime.getRuntime().availableProcessors());
+    private final boolean hasSpareCores =
+            Platform.hasSpareCores(Runtime.getRuntime().availableProcessors());
 
     private final Executor connector;
     private final HostResolver resolver;

@@ -50,7 +50,9 @@ record SystemFiles(Path root) {
 
     /** Returns the sum of the user, nice and system times of {@code cpus}. */
     long readBusyTicks(BitSet cpus) throws IOException {
-        return readCpuTicks(cpus, 0, 3).values().stream().mapToLong(Long::longValue).sum();
+        return readCpuTicks(cpus, 0, 3).values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
     }
 
     /** Returns the one of {@code cpus} that has spent the least time in interrupts. */

@@ -424,7 +424,7 @@ public final class Sequencer {
         if (refusal == null && batch.addsData() && applier.isLoaded()) {
             refusal = ShardPressure.findRefusal(applier.getState().findShardCatalog());
         }
-        return refusal != null ? refusal : marksRestorer.findRefusal(batch.commands);
+        return refusal != null || batch.hasOnlyTrades() ? refusal : marksRestorer.findRefusal(batch.commands);
     }
 
     private boolean hasTooManyShardedCuts() {

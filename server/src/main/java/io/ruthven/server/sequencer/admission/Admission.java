@@ -58,6 +58,10 @@ public final class Admission {
     private final Function<SubmittedBatch, @Nullable Failure> resourceCheck;
     private final int maxEndOfDayPartCount;
     private final ArrayDeque<SubmissionQueue> activeQueues = new ArrayDeque<>();
+
+    /** During one poll, the queues that go first in the next. Under overload a round of all takes tens of milliseconds. */
+    private final ArrayDeque<SubmissionQueue> urgentQueues = new ArrayDeque<>();
+
     private final List<SubmissionCodec> codecs = new ArrayList<>();
     private @Nullable StateMachine resolvedState;
     private @Nullable SubmissionQueue lastSubmitter;
@@ -115,10 +119,13 @@ public final class Admission {
     void addSubmission(Submission submission) {
         submissionCount++;
         SubmissionQueue queue = submission.getQueue();
-        if (queue.isEmpty() && !cutBatcher.tryHold(submission)) {
+        boolean becomesActive = queue.isEmpty() && !cutBatcher.tryHold(submission);
+        queue.addSubmission(submission);
+        if (becomesActive && queue.isUrgent()) {
+            activeQueues.addFirst(queue);
+        } else if (becomesActive) {
             activeQueues.add(queue);
         }
-        queue.addSubmission(submission);
     }
 
     /** Gives each connection one turn. Returns whether any batch left its queue or started its lookups. */
@@ -136,8 +143,11 @@ public final class Admission {
             SubmissionQueue queue = activeQueues.remove();
             byteCount += admitFromQueue(queue);
             if (!queue.isEmpty()) {
-                activeQueues.add(queue);
+                (queue.isUrgent() ? urgentQueues : activeQueues).add(queue);
             }
+        }
+        while (!urgentQueues.isEmpty()) {
+            activeQueues.addFirst(urgentQueues.removeLast());
         }
         if (leadsShardedCluster) {
             watches.proposeCommands();

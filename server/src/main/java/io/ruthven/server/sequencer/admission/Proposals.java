@@ -4,6 +4,7 @@ import io.ruthven.consensus.LogEntry;
 import io.ruthven.consensus.RaftNode;
 import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.runtime.Clock;
@@ -62,6 +63,7 @@ public final class Proposals implements ProposedEntries {
     private int undecidedActionCount;
     private int undecidedReversalCount;
     private boolean hasUndecidedCut;
+    private @Nullable CreateCut latestCutRequest;
     private boolean hasUndecidedCheckpoint;
     private boolean isCutSharingEnabled;
     private boolean logsDependencies;
@@ -127,7 +129,12 @@ public final class Proposals implements ProposedEntries {
                 && raft.getAppliedIndex() >= upgradeIndex
                 && !(batch.endsEntry() && hasUndecidedCheckpoint)
                 && !(batch.namesMarks() && mayUnloadMarks())
-                && (!batch.hasCut() || !hasUndecidedCut || canShareOpenCut(batch));
+                && (!batch.hasCut() || !hasUndecidedCut || repeatsLatestCut(batch) || canShareOpenCut(batch));
+    }
+
+    /** All workers of a report send one request. They would otherwise wait for one commit each. */
+    private boolean repeatsLatestCut(SubmittedBatch batch) {
+        return latestCutRequest != null && latestCutRequest.equals(batch.findSoleCutRequest());
     }
 
     /** Requires {@link SubmittedBatch#classifyReversal}. */
@@ -204,8 +211,10 @@ public final class Proposals implements ProposedEntries {
         countEntryStart(batch, 1);
         undecidedUnloadCount += batch.mayUnloadMarks() ? 1 : 0;
         hasUndecidedCheckpoint |= batch.endsEntry();
-        if (batch.hasCut()) {
+        batch.startsCut = batch.hasCut() && !repeatsLatestCut(batch);
+        if (batch.startsCut) {
             hasUndecidedCut = true;
+            latestCutRequest = batch.findSoleCutRequest();
             open.cutMarksVersion = batch.findCutMarksVersion();
         }
         open.byteCount += entry.getLength() - start;
@@ -284,7 +293,7 @@ public final class Proposals implements ProposedEntries {
             resends.beginProposal(proposal.term, proposal.timestampMicros);
             long nowNs = clock.getMonotonicNs();
             for (SubmittedBatch batch : proposal.batches) {
-                hasUndecidedCut &= !batch.hasCut();
+                hasUndecidedCut &= !batch.startsCut;
                 hasUndecidedCheckpoint &= !batch.endsEntry();
                 countEntryStart(batch, -1);
                 undecidedUnloadCount -= batch.mayUnloadMarks() ? 1 : 0;
@@ -320,6 +329,7 @@ public final class Proposals implements ProposedEntries {
         undecidedActionCount = 0;
         undecidedReversalCount = 0;
         hasUndecidedCut = false;
+        latestCutRequest = null;
         hasUndecidedCheckpoint = false;
         payload.finishEntry(0);
         openNextEntry();

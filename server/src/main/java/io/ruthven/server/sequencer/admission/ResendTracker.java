@@ -12,6 +12,7 @@ import io.ruthven.state.StateMachine;
 import io.ruthven.state.prepare.PreparedBatch;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -19,13 +20,14 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Remembers the last duplicate of each trade date and source, so that an end of day sees a source that is resending. */
 public final class ResendTracker {
-    private static final long NO_KEY = -1;
     private static final long SOURCE_MASK = 0xFFFF;
 
     private static final class Entry {
+        int epochDay;
         long position;
         long timestampMicros;
         long term;
@@ -40,9 +42,8 @@ public final class ResendTracker {
     private long term;
     private long timestampMicros;
 
-    // The latest lookup. Consecutive duplicates mostly have one date and source.
-    private long lastKey = NO_KEY;
-    private Entry lastEntry = new Entry();
+    /** The entry that each source has used last. A source mostly resends one date. */
+    private @Nullable Entry[] latestEntries = new Entry[0];
 
     /** Sets the term and the log time of the duplicates that are recorded next. */
     void beginProposal(long term, long timestampMicros) {
@@ -64,16 +65,20 @@ public final class ResendTracker {
     }
 
     void recordResend(int epochDay, int source, long position) {
-        long key = ((long) epochDay << Short.SIZE) | source;
-        if (key != lastKey) {
-            lastKey = key;
-            lastEntry = entries.computeIfAbsent(key, unused -> new Entry());
+        if (source >= latestEntries.length) {
+            latestEntries = Arrays.copyOf(latestEntries, 2 * source + 1);
+        }
+        Entry entry = latestEntries[source];
+        if (entry == null || entry.epochDay != epochDay) {
+            entry = entries.computeIfAbsent(((long) epochDay << Short.SIZE) | source, unused -> new Entry());
+            entry.epochDay = epochDay;
+            latestEntries[source] = entry;
         }
         unpolledSources.set(source);
-        lastEntry.position = position;
-        lastEntry.timestampMicros = timestampMicros;
-        lastEntry.term = term;
-        lastEntry.sequenceNumber = ++resendCount;
+        entry.position = position;
+        entry.timestampMicros = timestampMicros;
+        entry.term = term;
+        entry.sequenceNumber = ++resendCount;
     }
 
     /** Also forgets the dates before {@code firstOpenDate}. */

@@ -105,8 +105,6 @@ public final class SubmissionCodec {
             throw new MalformedDataException(
                     "a submission has " + byteCount + " bytes of commands; expected 1 to " + Submit.MAX_COMMAND_BYTES);
         }
-        Stages current = stages;
-        submission.lookupPosition = current == null ? 0 : current.retryFinder.getCompletedPosition();
         submission.commandCount = mayRemoveCopies
                 ? copyFilter.removeCopies(frame, permissions, submission.copies, submission.commands)
                 : copyFilter.keepCopies(frame, permissions, submission.copies, submission.commands);
@@ -130,8 +128,12 @@ public final class SubmissionCodec {
     @Nullable
     SubmittedBatch prepareBatch(Submission submission) {
         SubmittedBatch batch = spareBatches.isEmpty() ? new SubmittedBatch(loop) : spareBatches.pop();
-        batch.parseCommands(submission, parser);
         Stages current = stages;
+        if (submission.batches.isEmpty()) {
+            // Not at the frame's arrival: after a long wait for the budget, every early result would count as outdated.
+            submission.lookupPosition = current == null ? 0 : current.retryFinder.getCompletedPosition();
+        }
+        batch.parseCommands(submission, parser);
         if (current == null) {
             return null;
         }

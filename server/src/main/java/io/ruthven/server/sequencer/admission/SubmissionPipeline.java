@@ -141,7 +141,10 @@ public final class SubmissionPipeline {
     private boolean tryReserveBudget(Submission submission) {
         int commandCount = countReservedCommands(submission);
         PreparationBudget budget = selectBudget(submission);
-        boolean usesWindow = codec.isContended && submission.boundaryCommandCount == 0;
+        // The reports of a shard server must not queue behind the fills of every gateway.
+        boolean usesWindow = codec.isContended
+                && submission.boundaryCommandCount == 0
+                && queue.permissions.allowsCategory(CommandType.Category.TRADE);
         if (reservedCommandCount + commandCount > PreparedBatch.MAX_COMMAND_COUNT
                 && (waitIfExhausted(budget) || (usesWindow && waitIfExhausted(codec.contentionWindow)))) {
             return false;

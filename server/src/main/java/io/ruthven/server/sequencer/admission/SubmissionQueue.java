@@ -79,6 +79,14 @@ final class SubmissionQueue {
         return !hasBatch() && waitingSubmissions.isEmpty();
     }
 
+    /** Requires that the queue is not empty. */
+    boolean isUrgent() {
+        return (hasBatch()
+                        ? getFirstBatch()
+                        : waitingSubmissions.element().batches.get(0))
+                .isUrgent();
+    }
+
     void addSubmission(Submission submission) {
         waitingSubmissions.add(submission);
         mayHavePublishedFills = true;

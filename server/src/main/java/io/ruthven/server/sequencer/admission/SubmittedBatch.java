@@ -60,6 +60,10 @@ public final class SubmittedBatch {
     final Runnable onLookupDone;
 
     int length;
+
+    /** Set at admission: whether the batch may create a cut. A repeat of the latest request does not count. */
+    boolean startsCut;
+
     private @Nullable Submission submission;
 
     /** The number of commands in the submission's earlier batches. */
@@ -80,6 +84,7 @@ public final class SubmittedBatch {
     private boolean addsData;
     private boolean hasBackOfficeBooking;
     private boolean hasCut;
+    private boolean hasReport;
     private boolean hasPastCut;
     private boolean namesMarks;
     private boolean mayUnloadMarks;
@@ -169,6 +174,7 @@ public final class SubmittedBatch {
         hasBackOfficeBooking = false;
         awaitingCopyTable = null;
         hasCut = false;
+        hasReport = false;
         hasPastCut = false;
         namesMarks = false;
         mayUnloadMarks = false;
@@ -240,6 +246,7 @@ public final class SubmittedBatch {
     private void recordType(CommandType type) {
         addsData |= type.addsData();
         hasOnlyTrades &= type.getCategory() == CommandType.Category.TRADE;
+        hasReport |= type.getCategory() == CommandType.Category.SHARD;
         hasPastCut |= isPastCut(type);
         hasCut |= isCut(type);
         mayUnloadMarks |= mayUnloadMarks(type);
@@ -247,6 +254,15 @@ public final class SubmittedBatch {
         startsEntry |= type.mayChangeManyRows();
         hasAction |= type.mayChangeManyRows() && type != CommandType.REVERSAL;
         endsEntry = type.takesCheckpoint();
+    }
+
+    public boolean hasOnlyTrades() {
+        return hasOnlyTrades;
+    }
+
+    /** Returns whether the batch only requests a cut, or has a shard server's report, for which cuts and watches wait. */
+    boolean isUrgent() {
+        return hasReport || (hasCut && commands.getCommandCount() == 1);
     }
 
     public boolean addsData() {
@@ -292,6 +308,14 @@ public final class SubmittedBatch {
     String findCutMarksVersion() {
         return hasCut && commands.getCommand(commands.getCommandCount() - 1) instanceof CreateCut cut
                 ? cut.marksVersion()
+                : null;
+    }
+
+    /** Returns the request for a new cut, if that is the batch's only command. */
+    @Nullable
+    CreateCut findSoleCutRequest() {
+        return hasCut && commands.getCommandCount() == 1 && commands.getCommand(0) instanceof CreateCut cut
+                ? cut
                 : null;
     }
 

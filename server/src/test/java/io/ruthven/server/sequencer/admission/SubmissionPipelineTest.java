@@ -84,6 +84,23 @@ class SubmissionPipelineTest {
     }
 
     @Test
+    void reportsOfAShardServerDoNotWaitForTheContentionWindow() {
+        codec.setContended(true);
+        codec.contentionWindow.reserveCommands(Integer.MAX_VALUE);
+        SubmissionPipeline gateway = openPipeline(Category.TRADE::equals);
+        SubmissionPipeline shardServer = openPipeline(Category.SHARD::equals);
+
+        for (int count = 0; count < 3; count++) {
+            submitFrame(gateway, new byte[1]);
+        }
+        assertThat(admissionTasks).hasSize(1);
+        for (int count = 0; count < 3; count++) {
+            submitFrame(shardServer, new byte[1]);
+        }
+        assertThat(admissionTasks).hasSize(4);
+    }
+
+    @Test
     void cutRequestsOfReadersDelayNoAdministrator() {
         codec.boundaryBudget.reserveCommands(Integer.MAX_VALUE);
 
