@@ -3,6 +3,7 @@ package io.ruthven.client;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Group;
@@ -121,6 +122,40 @@ final class CommandBatch {
         }
         reader.requireEnd();
         results.writeRaw(reader.getArray(), offset, reader.getOffset() - offset);
+    }
+
+    /**
+     * Moves the first commands, one for each result in {@code reader}, to a new batch that has those results. Throws
+     * {@link MalformedDataException} unless at least one command remains.
+     */
+    CommandBatch removeAnsweredCommands(ByteReader reader) {
+        CommandBatch answered = new CommandBatch();
+        ByteReader input = new ByteReader(commands.getArray(), 0, commands.getLength());
+        for (int index = 0; index == 0 || reader.hasRemaining(); index++) {
+            if (index == commandCount - 1) {
+                throw new MalformedDataException("partial results for all " + commandCount + " commands");
+            }
+            Result.decode(reader).encode(answered.results);
+            int offset = input.getOffset();
+            input.skip(input.readVarInt(input.getRemaining()));
+            answered.addCommand(commands.getArray(), offset, input.getOffset() - offset, tokens[index], listeners[index]);
+        }
+        answered.firstSequence = firstSequence;
+        answered.sealedNs = sealedNs;
+        answered.sendCount = sendCount;
+        answered.isTracked = isTracked;
+        answered.sentTerm = sentTerm;
+        answered.abandonedTerm = abandonedTerm;
+
+        byte[] remaining = input.readRaw(input.getRemaining());
+        commands.clear();
+        commands.writeRaw(remaining, 0, remaining.length);
+        firstSequence += answered.commandCount;
+        commandCount -= answered.commandCount;
+        System.arraycopy(tokens, answered.commandCount, tokens, 0, commandCount);
+        System.arraycopy(listeners, answered.commandCount, listeners, 0, commandCount);
+        Arrays.fill(listeners, commandCount, commandCount + answered.commandCount, null);
+        return answered;
     }
 
     void setAllResults(Result result) {

@@ -10,6 +10,7 @@ import io.ruthven.protocol.wire.ClientSequence;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Response.Failure;
+import io.ruthven.protocol.wire.Response.PartialResults;
 import io.ruthven.protocol.wire.SubmitHeader;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.runtime.Clock;
@@ -187,6 +188,7 @@ final class CommandSender {
         SentFrame frame = spareFrames.isEmpty() ? new SentFrame() : spareFrames.pop();
         frame.batch = batch;
         frame.sentAttempt = attempt;
+        frame.answeredCount = 0;
         batch.sendCommands(route, header, frame);
     }
 
@@ -260,9 +262,12 @@ final class CommandSender {
         }
     }
 
-    private void onResults(CommandBatch batch, ByteReader fields) {
+    private void onResults(CommandBatch batch, int answeredCount, ByteReader fields) {
         try {
             Watermark watermark = Watermark.decode(fields);
+            for (int index = 0; index < answeredCount; index++) {
+                Result.decode(fields);
+            }
             batch.setResults(fields);
             sessions.getHistory().advanceWatermark(watermark);
         } catch (MalformedDataException e) {
@@ -283,6 +288,30 @@ final class CommandSender {
             retryDelayNs = 0;
             sendBatches();
         }
+    }
+
+    /** Returns how many commands have left {@code batch}, which stays in flight. */
+    private int onPartialResults(CommandBatch batch, PartialResults partial) {
+        CommandBatch answered;
+        try {
+            answered = batch.removeAnsweredCommands(new ByteReader(partial.results()));
+        } catch (MalformedDataException e) {
+            Objects.requireNonNull(target).connection().close("malformed results: " + e.getMessage());
+            return 0;
+        }
+        ArrayDeque<CommandBatch> earlier = new ArrayDeque<>();
+        while (!inFlight.element().equals(batch)) {
+            earlier.push(inFlight.remove());
+        }
+        inFlight.addFirst(answered);
+        earlier.forEach(inFlight::addFirst);
+        int answeredCount = answered.getCommandCount();
+        sessions.getHistory().advanceWatermark(partial.watermark());
+        router.onResultsReceived();
+        lastProgressNs = clock.getMonotonicNs();
+        timeoutReason = Reason.TIMEOUT;
+        deliverResults(true);
+        return answeredCount;
     }
 
     private void scheduleRetry() {
@@ -344,18 +373,21 @@ final class CommandSender {
         };
     }
 
-    /** Receives the one response to a submitted frame, and is then reused. */
+    /** Receives the responses to a submitted frame, and is then reused. */
     private final class SentFrame implements RequestConnection.ResultsConsumer {
         @Nullable
         CommandBatch batch;
 
         long sentAttempt;
 
+        /** The commands of the frame that partial results have removed from the batch. */
+        int answeredCount;
+
         @Override
         public void acceptResults(ByteReader fields) {
             CommandBatch unanswered = releaseBatch();
             if (unanswered != null) {
-                onResults(unanswered, fields);
+                onResults(unanswered, answeredCount, fields);
             } else if (sentAttempt == attempt) {
                 // Otherwise a queue that once exceeded the timeout would expire every later command for as long as it
                 // lasts.
@@ -365,6 +397,15 @@ final class CommandSender {
 
         @Override
         public void accept(Response response) {
+            if (response instanceof PartialResults partial) {
+                CommandBatch sent = Objects.requireNonNull(batch);
+                if (sentAttempt == attempt && !sent.isAnswered()) {
+                    answeredCount += onPartialResults(sent, partial);
+                } else if (sentAttempt == attempt) {
+                    lastProgressNs = clock.getMonotonicNs();
+                }
+                return;
+            }
             CommandBatch unanswered = releaseBatch();
             if (unanswered != null) {
                 onFailure(unanswered, response);

@@ -113,6 +113,10 @@ final class LocalSession implements AutoCloseable {
         public void send(byte[] frame, int offset, int length) {
             Frame decoded = Frame.decode(frame, offset, length);
             Response response = (Response) decoded.message();
+            if (response instanceof Response.PartialResults) {
+                // An HTTP response has the results of a whole batch.
+                return;
+            }
             if (response instanceof Response.Answer answer) {
                 fragments.writeRaw(answer.fragment(), 0, answer.fragment().length);
                 if (answer.isLast()) {

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 class ShardKnownIssuesTest {
     private static final int SLICE_COUNT = 2;
     private static final int INSTRUMENT_ID = 1;
-    private static final int ACCOUNT_ID = 1;
 
     private final Scenario scenario = new Scenario(3, SimulatedShardServer.createTopology(3, 3, SLICE_COUNT));
     private final SimulatedCluster cluster = scenario.cluster;
@@ -33,19 +32,6 @@ class ShardKnownIssuesTest {
 
     ShardKnownIssuesTest() {
         new ShardOperator(cluster).awaitServingShards();
-    }
-
-    @Test
-    void appliedFillIsAcknowledgedWhileALaterFillOfItsFrameWaitsForRows() {
-        servers.subList(1, 3).forEach(SimulatedShardServer::kill);
-
-        CompletableFuture<Result> first = scenario.client.submitCommand(createFill("small", INSTRUMENT_ID, 1));
-        var unused = scenario.client.submitCommand(createFill("large", Integer.MAX_VALUE, 1L << 53));
-        cluster.runFor(Duration.ofSeconds(10));
-
-        assertThat(cluster.getModel().getRowsAt(cluster.getModel().getPosition()))
-                .hasSize(1);
-        assertExpectedFailure(() -> assertThat(first.isDone()).isTrue(), "false");
     }
 
     /** The late reports after the pause lengthen the timeout, and a server answers no watch from before its start. */
@@ -66,11 +52,6 @@ class ShardKnownIssuesTest {
 
         assertExpectedFailure(() -> assertThat(second.isDone()).isTrue(), "false");
         assertThat(cluster.awaitResult(second)).matches(Result::isSuccess);
-    }
-
-    private Fill createFill(String id, int instrumentId, long quantity) {
-        return Fill.of(
-                new FillId(tradeDate, 1, id), ACCOUNT_ID, instrumentId, BigDecimal.valueOf(quantity), BigDecimal.ONE);
     }
 
     private OpeningPosition createOpening(int accountId) {

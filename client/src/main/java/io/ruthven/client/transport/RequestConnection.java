@@ -123,7 +123,7 @@ public final class RequestConnection {
                 future.completeExceptionally(new RequestFailedException(failure.code(), failure.message()));
             } else if (responseType.isInstance(response)) {
                 future.complete(responseType.cast(detachResponse(response)));
-            } else {
+            } else if (!(response instanceof Response.PartialResults)) {
                 future.completeExceptionally(new MalformedDataException("expected " + responseType.getSimpleName()
                         + ", received " + response.getClass().getSimpleName()));
             }
@@ -216,7 +216,8 @@ public final class RequestConnection {
     }
 
     private void deliverResponse(long requestId, Response response) {
-        boolean isPartial = response instanceof Response.Answer answer && !answer.isLast();
+        boolean isPartial = (response instanceof Response.Answer answer && !answer.isLast())
+                || response instanceof Response.PartialResults;
         Consumer<Response> consumer =
                 isPartial ? pendingRequests.findRequest(requestId) : pendingRequests.removeRequest(requestId);
         if (consumer != null) {

@@ -7,6 +7,7 @@ import io.ruthven.protocol.command.Result;
 /** A message from a replica. */
 public sealed interface Response extends Message
         permits Response.Results,
+                Response.PartialResults,
                 Response.Answer,
                 Response.Data,
                 Response.Done,
@@ -38,6 +39,16 @@ public sealed interface Response extends Message
                         .encode(writer);
             }
             return new Results(watermark, writer.toByteArray());
+        }
+    }
+
+    /** The next results of a submission whose later commands wait for rows. Its {@link Results} repeat them. */
+    record PartialResults(Watermark watermark, byte[] results) implements Response {
+        public static final int MIN_PROTOCOL_VERSION = 3;
+
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            new Results(watermark, results).encodeFields(writer);
         }
     }
 

@@ -158,9 +158,17 @@ final class Session extends RequestSession {
             Forwarder.forwardRequest(
                     route,
                     request.readRequest(frameReader),
-                    response -> completeSubmission(encodeResponse(requestId, response), cost));
+                    response -> relayResponse(requestId, response, cost));
         }
         addSubmissionCost(cost);
+    }
+
+    private void relayResponse(long requestId, Response response, int cost) {
+        if (!(response instanceof Response.PartialResults)) {
+            completeSubmission(encodeResponse(requestId, response), cost);
+        } else if (protocolVersion >= Response.PartialResults.MIN_PROTOCOL_VERSION) {
+            sendResponse(requestId, response);
+        }
     }
 
     private void completeSubmission(ByteWriter response, int cost) {

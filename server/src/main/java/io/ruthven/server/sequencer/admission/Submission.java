@@ -3,6 +3,7 @@ package io.ruthven.server.sequencer.admission;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.wire.Response.Failure;
+import io.ruthven.protocol.wire.Response.PartialResults;
 import io.ruthven.protocol.wire.SubmitHeader;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.server.copy.CopyList;
@@ -64,6 +65,10 @@ final class Submission {
     private final SubmissionCodec codec;
     private final Runnable responseTask = this::sendResponse;
     private @Nullable SubmissionPipeline pipeline;
+
+    /** Set once a batch has waited for rows. */
+    private @Nullable PartialResultEncoder partialResults;
+
     private int completedBatchCount;
     private boolean isAnswered;
 
@@ -158,14 +163,34 @@ final class Submission {
 
     /** Counts one batch as decided. After the last, returns true and passes the submission back to the session loop. */
     boolean completeBatch(Watermark applied) {
+        if (!isAnswered) {
+            watermark = applied;
+        }
         if (++completedBatchCount < batches.size()) {
+            sendPartialResults();
             return false;
         }
         if (!isAnswered) {
-            watermark = applied;
             scheduleResponse();
         }
         return true;
+    }
+
+    /** Reports that a batch waits for rows. From now on, the client gets the results of each batch once it is decided. */
+    void recordWait() {
+        if (partialResults == null) {
+            partialResults = new PartialResultEncoder(this);
+            sendPartialResults();
+        }
+    }
+
+    private void sendPartialResults() {
+        PartialResults results =
+                partialResults == null || isAnswered ? null : partialResults.encodeNewResults(completedBatchCount);
+        if (results != null) {
+            // The response follows on the same executor, so this submission has not been reused by then.
+            codec.fromSequencer.execute(() -> getPipeline().sendPartialResults(requestId, results));
+        }
     }
 
     /** Fails this submission and the rest of its attempt, which must not overtake it. */
@@ -186,6 +211,7 @@ final class Submission {
         watermark = Watermark.NONE;
         preparedCount = 0;
         completedBatchCount = 0;
+        partialResults = null;
         isAnswered = false;
     }
 

@@ -6,6 +6,8 @@ import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.Sha256;
 import io.ruthven.protocol.command.CommandPermissions;
 import io.ruthven.protocol.command.CommandType;
+import io.ruthven.protocol.wire.Frame;
+import io.ruthven.protocol.wire.Response.PartialResults;
 import io.ruthven.protocol.wire.SubmitHeader;
 import io.ruthven.state.prepare.PreparedBatch;
 import java.util.ArrayDeque;
@@ -100,6 +102,14 @@ public final class SubmissionPipeline {
         codec.contentionWindow.releaseCommands(windowCommandCount);
         if (reservedCommandCount == 0 && !awaitedBudgets.isEmpty()) {
             advanceSubmissions();
+        }
+    }
+
+    void sendPartialResults(long requestId, PartialResults results) {
+        if (protocolVersion >= PartialResults.MIN_PROTOCOL_VERSION) {
+            ByteWriter frame = new ByteWriter();
+            new Frame(requestId, results).encode(frame);
+            responder.accept(frame, 0);
         }
     }
 

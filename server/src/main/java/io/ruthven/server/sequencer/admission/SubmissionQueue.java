@@ -95,6 +95,7 @@ final class SubmissionQueue {
     /** Reports a wait for rows. It is no sign of a blocked leader, and the copies of other connections must not share it. */
     void recordHold() {
         waitNs = 0;
+        getFirstBatch().getSubmission().recordWait();
         if (mayHavePublishedFills) {
             mayHavePublishedFills = false;
             Stream.concat(streamBatches(), waitingSubmissions.stream().flatMap(waiting -> waiting.batches.stream()))
@@ -103,6 +104,7 @@ final class SubmissionQueue {
     }
 
     void recordDeferral() {
+        getFirstBatch().getSubmission().recordWait();
         predictedBatchCount = PREDICTED_BATCH_COUNT;
         serialBatchCount = SERIAL_BATCH_COUNT;
     }
