@@ -138,7 +138,8 @@ final class CommandBatch {
             Result.decode(reader).encode(answered.results);
             int offset = input.getOffset();
             input.skip(input.readVarInt(input.getRemaining()));
-            answered.addCommand(commands.getArray(), offset, input.getOffset() - offset, tokens[index], listeners[index]);
+            answered.addCommand(
+                    commands.getArray(), offset, input.getOffset() - offset, tokens[index], listeners[index]);
         }
         answered.firstSequence = firstSequence;
         answered.sealedNs = sealedNs;

@@ -92,7 +92,10 @@ public record Frame(long requestId, Message message) {
                         in.readBoolean(),
                         in.hasRemaining() && in.readBoolean(),
                         in.hasRemaining() && in.readBoolean())),
-        new Type(74, Response.PartialResults.class, in -> new Response.PartialResults(Watermark.decode(in), readRest(in))),
+        new Type(
+                74,
+                Response.PartialResults.class,
+                in -> new Response.PartialResults(Watermark.decode(in), readRest(in))),
         new Type(73, Response.PacingNotice.class, in -> new Response.PacingNotice(readCount(in))),
         new Type(79, ClusterDirectory.class, ClusterDirectory::decode),
         new Type(48, Request.ChangeMembership.class, in -> new Request.ChangeMembership(MembershipChange.decode(in))),

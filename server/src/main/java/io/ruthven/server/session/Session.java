@@ -156,9 +156,7 @@ final class Session extends RequestSession {
             submissions.addSubmission(requestId, request, frameReader, cost);
         } else {
             Forwarder.forwardRequest(
-                    route,
-                    request.readRequest(frameReader),
-                    response -> relayResponse(requestId, response, cost));
+                    route, request.readRequest(frameReader), response -> relayResponse(requestId, response, cost));
         }
         addSubmissionCost(cost);
     }

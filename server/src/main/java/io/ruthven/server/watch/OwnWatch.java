@@ -16,6 +16,10 @@ final class OwnWatch {
     ReportCollector collector;
     /** The state that a command which is proposed now will find. */
     Progress progress = Progress.PENDING;
+    /** Whether a copy has started since the proposal, which never answers, and when the first did. */
+    boolean mayBeMissed;
+
+    long missedNs;
     /** What the watch counts against the limit of resident rows. */
     int reservedRowCount;
 

@@ -17,6 +17,9 @@ public final class RowLease {
     /** The targets that have no watch yet. */
     final Set<WatchTarget> unwatchedTargets = new LinkedHashSet<>();
 
+    /** The age from which a watch that a new copy has missed is replaced. It doubles, so a crash loop starves no copy that lags. */
+    long minMissedAgeNs = WatchTimeout.MIN_TIMEOUT_NS;
+
     private final WatchCoordinator coordinator;
     private final Set<WatchTarget> targets = new LinkedHashSet<>();
 

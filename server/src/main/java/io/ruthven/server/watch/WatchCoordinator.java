@@ -18,12 +18,15 @@ import io.ruthven.state.catalog.RowCatalog;
 import io.ruthven.state.catalog.Watch;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -174,6 +177,16 @@ public final class WatchCoordinator {
         return Result.ofApplied(report.watchId());
     }
 
+    /** Reports that a shard server registers or adds copies. Those answer no earlier watch, however long its timeout is. */
+    public void recordNewCopies() {
+        Stream.concat(proposedWatches.stream(), watchesById.values().stream())
+                .filter(watch -> !watch.mayBeMissed)
+                .forEach(watch -> {
+                    watch.mayBeMissed = true;
+                    watch.missedNs = nowNs;
+                });
+    }
+
     /** Proposes the new watches and the releases, whose order relative to clients' commands does not matter. */
     public void proposeCommands() {
         for (int start = 0; start < unproposedCommands.size(); start += MAX_COMMANDS_PER_ENTRY) {
@@ -245,12 +258,22 @@ public final class WatchCoordinator {
 
     /** A shard server reports once, and not at all if it starts after the marker. The lease then requests a new watch. */
     private void releaseUnansweredWatches() {
+        Set<RowLease> missedLeases = new LinkedHashSet<>();
         for (OwnWatch watch : List.copyOf(watchesById.values())) {
-            if (watch.progress == Progress.PENDING && nowNs - watch.proposedNs >= timeout.getTimeoutNs()) {
+            long ageNs = nowNs - watch.proposedNs;
+            // The delay lets the new watch follow the copy's command in the log.
+            boolean isMissed = watch.mayBeMissed
+                    && nowNs - watch.missedNs >= CHECK_INTERVAL_NS
+                    && ageNs >= watch.lease.minMissedAgeNs;
+            if (watch.progress == Progress.PENDING && (isMissed || ageNs >= timeout.getTimeoutNs())) {
+                if (ageNs < timeout.getTimeoutNs()) {
+                    missedLeases.add(watch.lease);
+                }
                 timeout.recordExpiry(watch.id, watch.proposedNs);
                 releaseWatch(watch);
             }
         }
+        missedLeases.forEach(lease -> lease.minMissedAgeNs *= 2);
     }
 
     private void renewAllowances() {

@@ -19,6 +19,8 @@ final class BatchRows {
     ActionGate.@Nullable Probe probe;
 
     boolean isPredicted;
+    /** The number of leading commands that need no row of the lease. */
+    int firstReadIndex;
     /** Whether the batch has waited for its lease at the head of its queue, and since when. */
     boolean isHeld;
 
@@ -75,6 +77,7 @@ final class BatchRows {
     void clear() {
         missingTargets = List.of();
         isPredicted = false;
+        firstReadIndex = 0;
         probe = null;
         isHeld = false;
         isSkipped = false;

@@ -1,6 +1,8 @@
 package io.ruthven.server.sequencer.admission;
 
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.JoinCopies;
+import io.ruthven.protocol.command.RegisterShard;
 import io.ruthven.protocol.command.RowReport;
 import io.ruthven.protocol.command.WatchTarget;
 import io.ruthven.protocol.wire.ErrorCode;
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class RowPrefetcher {
     /** The batches of a held connection whose watches start together, so that they share their round trips. */
     private static final int LOOKAHEAD_BATCH_COUNT = 64;
+
+    /** After a hold of this length, the commands before the first that reads go ahead. Most holds take two commits. */
+    private static final long SPLIT_DELAY_NS = 50_000_000;
 
     /** Exceeds the clients' default timeout, so it ends the watches of a client that has left. */
     private static final long HOLD_TIMEOUT_NS = 60_000_000_000L;
@@ -37,9 +42,11 @@ final class RowPrefetcher {
     boolean tryConsumeReports(SubmittedBatch batch) {
         PreparedBatch commands = batch.commands;
         for (int index = 0; !commands.hasOnlyFills() && index < commands.getCommandCount(); index++) {
-            if (!commands.hasOnlyFills(index)
-                    && !commands.hasEarlyResult(index)
-                    && commands.getCommand(index) instanceof RowReport report) {
+            Command command =
+                    commands.hasOnlyFills(index) || commands.hasEarlyResult(index) ? null : commands.getCommand(index);
+            if (command instanceof RegisterShard || command instanceof JoinCopies) {
+                watches.recordNewCopies();
+            } else if (command instanceof RowReport report) {
                 if (!watches.hasCapacityFor(report)) {
                     return false;
                 }
@@ -61,6 +68,10 @@ final class RowPrefetcher {
             queue.streamBatches().limit(LOOKAHEAD_BATCH_COUNT).forEach(batch -> requestRows(queue, batch, false));
         } else if (nowNs - first.rows.heldSinceNs >= HOLD_TIMEOUT_NS) {
             first.getSubmission().fail(HOLD_TIMEOUT);
+        } else if (first.rows.firstReadIndex > 0
+                && nowNs - first.rows.heldSinceNs >= SPLIT_DELAY_NS
+                && queue.areLookupsDone()) {
+            queue.splitFirstBatch(first.rows.firstReadIndex, applier.getState());
         }
         return false;
     }
@@ -69,7 +80,7 @@ final class RowPrefetcher {
         BatchRows rows = batch.rows;
         if (!rows.isPredicted && (!batch.commands.hasOnlyFills() || queue.predictedBatchCount > 0)) {
             rows.isPredicted = true;
-            List<WatchTarget> targets = predictReads(queue, batch.commands);
+            List<WatchTarget> targets = predictReads(queue, batch);
             if (!targets.isEmpty() || !rows.missingTargets.isEmpty()) {
                 RowLease lease = rows.lease != null ? rows.lease : watches.createLease();
                 lease.addMissingTargets(rows.missingTargets);
@@ -84,7 +95,8 @@ final class RowPrefetcher {
     }
 
     /** Trades are decoded only for a connection that has recently been deferred, and for as long as some of them read. */
-    private List<WatchTarget> predictReads(SubmissionQueue queue, PreparedBatch commands) {
+    private List<WatchTarget> predictReads(SubmissionQueue queue, SubmittedBatch batch) {
+        PreparedBatch commands = batch.commands;
         boolean includesChanges = queue.predictedBatchCount > 0;
         List<WatchTarget> targets = new ArrayList<>();
         for (int index = 0; index < commands.getCommandCount(); index++) {
@@ -92,8 +104,14 @@ final class RowPrefetcher {
                     ? null
                     : commands.getCommand(index);
             if (command != null) {
+                if (targets.isEmpty() && batch.rows.lease == null && batch.rows.missingTargets.isEmpty()) {
+                    batch.rows.firstReadIndex = index;
+                }
                 applier.getState().getWatches().predictReads(command, includesChanges, targets);
             }
+        }
+        if (targets.isEmpty()) {
+            batch.rows.firstReadIndex = 0;
         }
         if (includesChanges) {
             queue.predictedBatchCount =

@@ -10,6 +10,7 @@ import io.ruthven.server.copy.CopyList;
 import io.ruthven.state.client.DeferredClients;
 import io.ruthven.state.client.SequenceRange;
 import io.ruthven.state.prepare.BatchParser;
+import io.ruthven.state.prepare.PreparedBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -69,6 +70,7 @@ final class Submission {
     /** Set once a batch has waited for rows. */
     private @Nullable PartialResultEncoder partialResults;
 
+    private int nextBatchLimit = PreparedBatch.MAX_COMMAND_COUNT;
     private int completedBatchCount;
     private boolean isAnswered;
 
@@ -141,6 +143,19 @@ final class Submission {
      */
     void restoreCopies(int batchIndex) {
         parseAgain(batchIndex, batches.get(batchIndex).getStartIndex());
+    }
+
+    /** Makes the first batch of the next {@link #parseAgain} from {@code startIndex} end after {@code count} commands and the copies among them. */
+    void limitNextBatch(int startIndex, int count) {
+        int copyCount = copies.countCopiesBefore(startIndex + count, 0) - countAdmittedCopies(startIndex);
+        nextBatchLimit = Math.min(PreparedBatch.MAX_COMMAND_COUNT, count + copyCount);
+    }
+
+    /** Returns how many commands the next batch may have. */
+    int takeBatchLimit() {
+        int limit = nextBatchLimit;
+        nextBatchLimit = PreparedBatch.MAX_COMMAND_COUNT;
+        return limit;
     }
 
     /** Does {@link #restoreCopies}, given that the earlier batches have {@code retainedCount} commands. */

@@ -139,6 +139,17 @@ final class SubmissionQueue {
         return true;
     }
 
+    /** Makes command {@code index} of the first batch start another, which takes the lease. Requires {@link #areLookupsDone}. */
+    void splitFirstBatch(int index, StateMachine state) {
+        SubmittedBatch first = getFirstBatch();
+        Submission submission = first.getSubmission();
+        int batchIndex = submission.batches.indexOf(first);
+        BatchRows requiredRows = first.rows.moveRequirements();
+        submission.limitNextBatch(first.getStartIndex(), index);
+        requeueCommands(first, 0, state);
+        submission.batches.get(batchIndex + 1).rows.inheritRequirements(requiredRows);
+    }
+
     boolean areLookupsDone() {
         return startedBatches.stream().allMatch(SubmittedBatch::hasCheckedRepeats);
     }

@@ -121,12 +121,9 @@ public final class SubmittedBatch {
         needsPrincipal = permissions.needsFillAttribution();
         offset = input.getOffset();
         commands.reset(input.getArray(), offset);
+        int maxCommandCount = owner.takeBatchLimit();
         for (int index = 0;
-                index < PreparedBatch.MAX_COMMAND_COUNT
-                        && input.hasRemaining()
-                        && !endsEntry
-                        && !hasCut
-                        && !mayUnloadMarks;
+                index < maxCommandCount && input.hasRemaining() && !endsEntry && !hasCut && !mayUnloadMarks;
                 index++) {
             CommandType type = parser.parseCommand(input, commands);
             if (index > 0 && type != null && type.mayChangeManyRows()) {
