@@ -74,7 +74,7 @@ public enum Reason {
     HISTORY_DELETED("the history of this position was deleted; history show prints the oldest position", CUT_EXPIRED),
     AMBIGUOUS_ALIAS("the execution is booked under another side code or for another order", CONTENTS_DIFFER),
     ROWS_ON_SHARD_SERVERS(
-            "the instrument has more than 100,000 rows, and a sharded cluster does not support a corporate action on as many",
+            "the command waits for rows of the shard servers; the leader logs it again, so no client receives this",
             UNSUPPORTED_VERSION),
     UNSUPPORTED_WHEN_SHARDED(
             "a sharded cluster has no cut before its slice map, and takes no checksum report of a cut",

@@ -200,6 +200,11 @@ public final class PositionStore {
         }
     }
 
+    /** Returns whether a snapshot would wait for {@link #addChanges}, and make the later deltas and reads wait too. */
+    public boolean hasPendingChanges() {
+        return Arrays.stream(shards).anyMatch(Shard::hasPendingChanges);
+    }
+
     /** Finds out on the workers whether an instrument has more than {@code rowCount} rows, in time proportional to that. */
     public CompletableFuture<Boolean> exceedsRowCount(int instrumentId, int rowCount) {
         return queryShards(table -> table.getInstrumentIndex().countRows(instrumentId, rowCount + 1))

@@ -6,6 +6,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -48,6 +49,7 @@ final class Shard {
     private final Runnable onBatchFull;
     private final Queue<Marker> markers = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean scheduled = new AtomicBoolean();
+    private final AtomicInteger queuedChangesCount = new AtomicInteger();
     private final Runnable drainTask = this::drainOnWorker;
 
     // Sequencer only. The volatile counters are touched once per batch, not once per delta.
@@ -103,10 +105,16 @@ final class Shard {
 
     /** Adds those of {@code changes} whose account ID passes {@code accountFilter}. Later deltas overtake them unless {@code isOrdered}. */
     void addChanges(AccountChanges changes, IntPredicate accountFilter, boolean isOrdered) {
+        queuedChangesCount.incrementAndGet();
         submitMarker(target -> {
             pendingChanges = new PendingChanges(target, changes, accountFilter);
             applyPendingChanges(isOrdered ? ALL_ACCOUNTS : NO_ACCOUNT);
+            queuedChangesCount.decrementAndGet();
         });
+    }
+
+    boolean hasPendingChanges() {
+        return queuedChangesCount.get() > 0 || pendingChanges != null;
     }
 
     /** Runs {@code action} later, on the consumer, after the deltas added so far and before any later one. */

@@ -28,6 +28,7 @@ class PendingChangesTest {
         assertThat(store.tryReadRows(60, 0, INSTRUMENT_ID, 1).getQuantity(0)).isEqualTo(60);
         assertThat(store.findBalance(41, INSTRUMENT_ID)).isNull();
         assertThat(readAccountCount).isEqualTo(3);
+        assertThat(store.hasPendingChanges()).isTrue();
     }
 
     @Test
@@ -45,6 +46,7 @@ class PendingChangesTest {
         });
 
         assertThat(store.countRows()).isEqualTo(ACCOUNT_COUNT / 2);
+        assertThat(store.hasPendingChanges()).isFalse();
     }
 
     /** Adds its ID to the quantity of each even account. */

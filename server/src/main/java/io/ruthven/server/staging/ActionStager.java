@@ -114,9 +114,9 @@ public final class ActionStager {
         return job != null && pollCount - lastHoldPollCount <= 1;
     }
 
-    /** Returns whether a checkpoint must wait, because it would discard the logged parts. Works in every role. */
+    /** Returns whether a checkpoint must wait, because it would discard the logged parts, or for {@link #isChangingRows}. */
     public boolean isPostponingCheckpoints() {
-        return job != null && !job.hasFailed() && job.hasLoggedParts();
+        return (job != null && !job.hasFailed() && job.hasLoggedParts()) || isChangingRows();
     }
 
     /** Works in every role. */
@@ -124,9 +124,13 @@ public final class ActionStager {
         return job != null && job.isReadingSnapshot();
     }
 
-    /** Returns whether the booking of the last plan has yet to apply. */
-    public boolean hasUnappliedBooking() {
-        return commitTerm == raft.getTerm() && raft.getAppliedIndex() <= commitIndex;
+    /**
+     * Returns whether the booking of the last plan has yet to apply, or the row threads have yet to apply its changes. A
+     * snapshot that is taken meanwhile stops them from applying later fills.
+     */
+    public boolean isChangingRows() {
+        return (commitTerm == raft.getTerm() && raft.getAppliedIndex() <= commitIndex)
+                || applier.getState().getPositions().hasPendingChanges();
     }
 
     private boolean tryCommit(PlanJob current, boolean hasOpenEntry) {

@@ -81,7 +81,7 @@ final class ActionGate {
                 return decision;
             }
         }
-        if (batch.endsEntry() && stager.isPostponingCheckpoints()) {
+        if ((batch.endsEntry() && stager.isPostponingCheckpoints()) || (batch.hasCut() && stager.isChangingRows())) {
             queue.recordHold();
             return Decision.WAIT;
         }
@@ -90,7 +90,7 @@ final class ActionGate {
 
     private Decision checkBooking(SubmissionQueue queue, SubmittedBatch batch, BackOfficeBooking booking) {
         // A staged booking can be the original of a reversal, or deliver millions of rows.
-        if (stager.hasUnappliedBooking()
+        if (stager.isChangingRows()
                 || (proposals.getUnappliedBytes() > MAX_UNCOUNTED_BYTES
                         && !proposals.areDecidedBefore(queue.lastEntryNumber + 1))) {
             batch.rows.probe = null;
