@@ -15,6 +15,7 @@
         <include>bin/jvm/*</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <include>examples/spark/risk_job.py</include>
         <!-- The specifications that the docs link to. -->
         <include>http/src/main/resources/**/openapi.yaml</include>
         <include>protocol/src/main/java/**/CommandType.java</include>
