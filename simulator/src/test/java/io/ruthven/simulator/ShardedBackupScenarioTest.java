@@ -59,6 +59,7 @@ import io.ruthven.simulator.workload.Workload;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.MemoryDirectory;
 import io.ruthven.storage.log.LogReader;
+import io.ruthven.storage.sealed.SealedFileNames;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -69,6 +70,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -129,6 +131,37 @@ class ShardedBackupScenarioTest {
                                         .toList(),
                                 false),
                 3);
+    }
+
+    @Test
+    void omittedHistoryEndsAtAStableSliceCheckpoint() {
+        startCluster(1);
+        List<Long> pins = Stream.generate(this::closeDate).limit(4).toList();
+        new SliceFileAudit(cluster).awaitDurableFiles();
+        recordCuts();
+        cluster.listShards(cluster.getShards().get(0).getFailureDomain()).forEach(SimulatedShardServer::kill);
+        long unstablePosition = closeDate();
+        closeDate();
+        submitCommand(new Checkpoint());
+        cluster.runFor(Duration.ofMillis(300));
+        cluster.getReplicas().forEach(SimulatedReplica::losePower);
+        List<DataDirectory> sources = cluster.getShards().stream()
+                .<DataDirectory>map(SimulatedShardServer::getDisk)
+                .toList();
+        MemoryDirectory disk = cluster.getReplicas().get(0).getDisk();
+        MemoryDirectory otherDisk = cluster.getReplicas().get(1).getDisk();
+        disk.deleteFile(SealedFileNames.formatName(SealedFileNames.HISTORY, pins.get(1)));
+        otherDisk.deleteFile(SealedFileNames.formatName(SealedFileNames.HISTORY, unstablePosition));
+
+        assertThatThrownBy(() -> takeOfflineBackup(otherDisk, true, sources, true))
+                .hasMessageContaining("so the rows need it");
+        long position = takeOfflineBackup(disk, true, sources, false);
+
+        assertThat(new Backup(backupDisk, position, step -> {})
+                        .readRetainedSlices()
+                        .historyStart())
+                .isEqualTo(pins.get(1));
+        assertRestores(position, 3);
     }
 
     @Test
@@ -240,8 +273,12 @@ class ShardedBackupScenarioTest {
     }
 
     private long takeOfflineBackup(List<DataDirectory> sources, boolean allowsRebuild) {
+        return takeOfflineBackup(cluster.getReplicas().get(0).getDisk(), false, sources, allowsRebuild);
+    }
+
+    private long takeOfflineBackup(
+            DataDirectory disk, boolean omitsHistory, List<DataDirectory> sources, boolean allowsRebuild) {
         SliceBackup.clearDirectory(backupDisk);
-        DataDirectory disk = cluster.getReplicas().get(0).getDisk();
         try (SimulatedProcess process = startProcess("backup-" + sources.size() + "-" + allowsRebuild)) {
             return cluster.awaitResult(OfflineBackup.startBackup(
                     process,
@@ -249,7 +286,7 @@ class ShardedBackupScenarioTest {
                             disk,
                             new LogReader(disk),
                             null,
-                            false,
+                            omitsHistory,
                             Map.of(),
                             new SliceCollector(sources, allowsRebuild, backupDisk, Runnable::run, step -> {})),
                     backupDisk,

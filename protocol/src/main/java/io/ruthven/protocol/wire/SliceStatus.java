@@ -6,7 +6,10 @@ import io.ruthven.protocol.slice.CopyState;
 import io.ruthven.protocol.slice.SliceFile;
 import io.ruthven.protocol.slice.SliceMap;
 import io.ruthven.protocol.slice.SliceRetention;
+import io.ruthven.protocol.slice.SliceSummary;
 import io.ruthven.protocol.slice.Slices;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +47,7 @@ public record SliceStatus(
         }
     }
 
-    /** {@code files} has the confirmed files of the server's slices, and {@code confirmedCount} counts those of all slices. */
+    /** {@code files} has the confirmed files of the server's slices in ascending order, and {@code confirmedCount} counts those of all slices. */
     public record Checkpoint(Watermark watermark, SliceRetention retention, int confirmedCount, List<SliceFile> files) {
         public boolean isRetained() {
             return retention != SliceRetention.NONE;
@@ -55,10 +58,9 @@ public record SliceStatus(
         }
 
         public @Nullable SliceFile findFile(int slice) {
-            return files.stream()
-                    .filter(file -> file.slice() == slice)
-                    .findAny()
-                    .orElse(null);
+            SliceFile key = new SliceFile(slice, 0, 0, new SliceSummary(0, 0, 0));
+            int index = Collections.binarySearch(files, key, Comparator.comparingInt(SliceFile::slice));
+            return index < 0 ? null : files.get(index);
         }
 
         private void encode(ByteWriter writer) {
