@@ -164,7 +164,7 @@ public final class FaultCheck implements Callable<Integer> {
         BufferedReader minorityIds = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
         ClusterConfig config = ClusterConfig.load(remoteConfigFile);
         try (Workload workload =
-                new Workload(config, createScript(seed, !config.getShards().isEmpty()))) {
+                new Workload(config, createScript(seed))) {
             workload.startLoad(rate, cutInterval);
             workload.startAdministration(remoteConfigFile, directory, administrationInterval);
             printEvent("load started with seed " + seed);
@@ -184,7 +184,7 @@ public final class FaultCheck implements Callable<Integer> {
     }
 
     private History recordLocalCluster(Path directory, int firstIndex) throws IOException, InterruptedException {
-        Script script = createScript(seed + firstIndex, shardCount > 0);
+        Script script = createScript(seed + firstIndex);
         Random random = new Random(script.seed());
         LocalClusterSettings settings = selectTopology(new SplittableRandom(script.seed()));
         printEvent("%d voters, %d learners, %d shard servers"
@@ -259,8 +259,8 @@ public final class FaultCheck implements Callable<Integer> {
                         .toList();
     }
 
-    private static Script createScript(long scriptSeed, boolean isSharded) {
-        return new Script(scriptSeed, GATEWAY_COUNT, ACCOUNT_COUNT, INSTRUMENT_COUNT, isSharded);
+    private static Script createScript(long scriptSeed) {
+        return new Script(scriptSeed, GATEWAY_COUNT, ACCOUNT_COUNT, INSTRUMENT_COUNT);
     }
 
     private static History finishHistory(Workload workload) {

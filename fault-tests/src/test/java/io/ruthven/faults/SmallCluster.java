@@ -34,7 +34,7 @@ public final class SmallCluster {
 
     static History recordHistory(Path directory, LocalClusterSettings topology, Fault... faults)
             throws IOException, InterruptedException {
-        Script script = new Script(1, 6, 1000, 300, topology.shardCount() > 0);
+        Script script = new Script(1, 6, 1000, 300);
         LocalClusterSettings settings = topology.withServerSetting(
                         "checkpoint_commands", Integer.toString(CHECKPOINT_COMMAND_COUNT))
                 .withServerSetting("history_cache_mb", "16")

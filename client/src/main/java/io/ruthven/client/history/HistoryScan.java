@@ -19,6 +19,9 @@ final class HistoryScan<T> implements Iterator<T> {
     private static final int MAX_PENDING_PAGES =
             Math.min(16, 5 + Runtime.getRuntime().availableProcessors() / 2);
 
+    /** A subrange that would take more pages is divided again, at the cost of the pages that have been read after it. */
+    private static final int MAX_SERIAL_PAGES = 4;
+
     /** The converted answer to {@code query}. */
     record Page<T>(Query.History query, T contents, long nextPosition, int nextRecordIndex) {}
 
@@ -61,10 +64,23 @@ final class HistoryScan<T> implements Iterator<T> {
         } else if (page.nextPosition() > page.query().toPosition()) {
             subrangeLength = Math.min(maxSubrangeLength, subrangeLength + subrangeLength / 16 + 1);
         } else {
-            // The pages of one subrange are read one by one, so shorter subranges restore the parallelism.
-            pending.addFirst(pageReader.apply(page.query().resumeAt(page.nextPosition(), page.nextRecordIndex())));
-            subrangeLength = Math.max(1, (page.nextPosition() - page.query().fromPosition()) / 2);
+            resumeSubrange(page);
         }
         return page.contents();
+    }
+
+    /** The pages of one subrange are read one by one, so shorter subranges restore the parallelism. */
+    private void resumeSubrange(Page<T> page) {
+        long coveredLength = Math.max(1, page.nextPosition() - page.query().fromPosition());
+        subrangeLength = Math.max(1, coveredLength / 2);
+        long lastPosition = page.query().toPosition();
+        if (lastPosition - page.nextPosition() > MAX_SERIAL_PAGES * coveredLength) {
+            // Positions with batches of rows are dense, and the later subranges are too long as well.
+            pending.clear();
+            lastPosition = page.nextPosition() + subrangeLength - 1;
+            nextPosition = lastPosition + 1;
+        }
+        Query.History remainder = new Query.History(page.nextPosition(), lastPosition, range.filter());
+        pending.addFirst(pageReader.apply(remainder.resumeAt(page.nextPosition(), page.nextRecordIndex())));
     }
 }

@@ -15,6 +15,7 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -98,17 +99,18 @@ public enum HistoryCsv {
     }
 
     private int writeEntries(CsvWriter csv, List<HistoryEntry> entries, HistoryFilter filter) {
+        LineWriter lines = new LineWriter(csv);
         int lineCount = 0;
         for (HistoryEntry entry : entries) {
             Map<HistoryColumn, Object> fields = EntryFields.describeEntry(entry);
             boolean continuation = entry.continuation();
             if (entry.changes().isEmpty()) {
-                writeLine(csv, fields, continuation);
+                lines.writeLine(fields, continuation);
                 lineCount++;
             }
             for (RowChange change : entry.changes()) {
                 if (filter.matchesChange(change)) {
-                    writeLine(csv, EntryFields.addChange(fields, change), continuation);
+                    lines.writeLine(EntryFields.addChange(fields, change), continuation);
                     continuation = true;
                     lineCount++;
                 }
@@ -117,16 +119,31 @@ public enum HistoryCsv {
         return lineCount;
     }
 
-    private void writeLine(CsvWriter csv, Map<HistoryColumn, Object> fields, boolean continuation) {
-        fields.put(HistoryColumn.CONTINUATION, continuation);
-        if (continuation) {
-            fields.remove(HistoryColumn.QUANTITY);
+    /** Most fields equal those of the previous line, and keep their text. */
+    private final class LineWriter {
+        private final CsvWriter csv;
+        private final @Nullable Object[] values = new Object[COLUMNS.length];
+        private final String[] line = new String[COLUMNS.length];
+
+        LineWriter(CsvWriter csv) {
+            this.csv = csv;
+            Arrays.fill(line, "");
         }
-        String[] line = new String[COLUMNS.length];
-        for (int i = 0; i < line.length; i++) {
-            line[i] = formatField(fields.get(COLUMNS[i]));
+
+        void writeLine(Map<HistoryColumn, Object> fields, boolean continuation) {
+            fields.put(HistoryColumn.CONTINUATION, continuation);
+            if (continuation) {
+                fields.remove(HistoryColumn.QUANTITY);
+            }
+            for (int index = 0; index < line.length; index++) {
+                Object value = fields.get(COLUMNS[index]);
+                if (!Objects.equals(value, values[index])) {
+                    values[index] = value;
+                    line[index] = formatField(value);
+                }
+            }
+            csv.writeRecord(line);
         }
-        csv.writeRecord(line);
     }
 
     private String formatField(@Nullable Object value) {

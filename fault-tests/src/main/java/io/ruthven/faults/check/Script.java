@@ -10,10 +10,8 @@ import java.util.stream.IntStream;
 /**
  * An endless sequence of operations, each a pure function of the seed and its ID, so a history stores only IDs.
  * Operation {@code id} belongs to gateway {@code id % gatewayCount}, and so does the original that it amends.
- *
- * @param isSharded replaces retirements by fills, because a sharded cluster closes no date
  */
-public record Script(long seed, int gatewayCount, int accountCount, int instrumentCount, boolean isSharded) {
+public record Script(long seed, int gatewayCount, int accountCount, int instrumentCount) {
     public static final int PRICE_SCALE = 4;
     public static final int DELIVERED_INSTRUMENT_ID = 1;
 
@@ -72,7 +70,7 @@ public record Script(long seed, int gatewayCount, int accountCount, int instrume
 
     /** Returns the instruments that must have flat rows of a closed date before the first operation. */
     public int[] listRetirableInstrumentIds() {
-        return IntStream.range(0, isSharded ? 0 : instrumentCount / 10)
+        return IntStream.range(0, instrumentCount / 10)
                 .map(index -> FIRST_RETIRABLE_ID + index * RETIRABLE_STRIDE)
                 .toArray();
     }
@@ -115,7 +113,7 @@ public record Script(long seed, int gatewayCount, int accountCount, int instrume
             case CORPORATE_ACTION ->
                 switch (getGatewayIndex(id)) {
                     case 0 -> selectCorporateAction(cycle, fill);
-                    case 1 -> isSharded ? fill : selectRetirement(cycle, fill);
+                    case 1 -> selectRetirement(cycle, fill);
                     default -> fill;
                 };
             case CANCEL -> new Operation.Cancel(drawOriginal(id, random, AMENDED_FILL, CHAINED_CORRECTION));

@@ -9,7 +9,6 @@ import io.ruthven.client.HistoryToken;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.changes.ChangeSubscription;
 import io.ruthven.faults.check.History;
-import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
@@ -44,12 +43,14 @@ final class Administrator {
     private final LateSource lateSource;
     private final Recorder recorder;
 
+    private final int endOfDayFormat;
     private boolean isBacklogChecked;
     private boolean isEndOfDayComplete;
     private int backupCount;
     private long backupPosition;
 
-    Administrator(Path configFile, Path directory, CommandFactory commands, LateSource lateSource, Recorder recorder) {
+    Administrator(Path configFile, Path directory, CommandFactory commands, LateSource lateSource, Recorder recorder, int endOfDayFormat) {
+        this.endOfDayFormat = endOfDayFormat;
         configOption = "--config=" + configFile;
         this.directory = directory;
         this.commands = commands;
@@ -97,7 +98,7 @@ final class Administrator {
             recordExtract(
                     History.Extract.END_OF_DAY,
                     manifest.required("position").asLong(),
-                    CreateCut.FORMAT_VERSION,
+                    endOfDayFormat,
                     getExtractDirectory().resolve("positions.cut"));
             List<Integer> unfinishedSources = manifest.path("unfinished_sources")
                     .valueStream()

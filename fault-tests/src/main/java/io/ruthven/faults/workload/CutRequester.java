@@ -50,7 +50,7 @@ record CutRequester(int replicaId, CutClient client, Recorder recorder) {
         }
     }
 
-    /** A sharded cluster keeps no old cut. */
+    /** Needs no rebuild, which is slow on a sharded cluster. */
     boolean refetchNewestCut() {
         int cutCount = recorder.cuts.size();
         long position = recorder.cuts.get(cutCount - 1).position();

@@ -15,6 +15,7 @@ import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SetRetention;
+import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.runtime.EventLoop;
 import io.ruthven.runtime.Platform;
 import java.nio.file.Path;
@@ -126,7 +127,7 @@ public final class Workload implements AutoCloseable {
                     Duration.ofSeconds(1),
                     random -> sender.replayOperations(replayClient, index, operationsPerSecond / 50, random));
         });
-        if (script.isSharded()) {
+        if (isSharded()) {
             startShardedDownloads(cutInterval.multipliedBy(2));
         } else {
             startRefetches(cutInterval.multipliedBy(2));
@@ -170,17 +171,14 @@ public final class Workload implements AutoCloseable {
         });
     }
 
-    /** Adds ends of day, deletions of history, backups and past cuts to the load. Their files go to {@code directory}. A sharded cluster supports none of them. */
+    /** Adds ends of day, deletions of history, backups and past cuts to the load. Their files go to {@code directory}. */
     public void startAdministration(Path configFile, Path directory, Duration interval) {
-        if (script.isSharded()) {
-            return;
-        }
         Administrator administrator = new Administrator(
                 configFile,
                 directory,
                 commands,
                 new LateSource(connectClient(ClientSettings.DEFAULT), commands, recorder),
-                recorder);
+                recorder, getEndOfDayFormat());
         SplittableRandom random = randomSource.split();
         Map.<String, BooleanSupplier>of(
                         "an end of day",
@@ -272,9 +270,7 @@ public final class Workload implements AutoCloseable {
         });
         activities.waitUntil("the last cut", cutTaker::takeCut);
         activities.runFinalSteps();
-        if (!script.isSharded()) {
-            refetchEarlierCuts();
-        }
+        refetchEarlierCuts();
         return recorder.buildHistory(script, sender.getOperationCount());
     }
 
@@ -313,16 +309,22 @@ public final class Workload implements AutoCloseable {
 
     private void loadInitialState() {
         submitAll(commands.createInitialState());
-        if (!script.isSharded()) {
-            closeDates(CommandFactory.PREVIOUS_DATE);
-        }
+        closeDates(CommandFactory.PREVIOUS_DATE);
         submitAll(Stream.concat(Stream.of(new SetRetention(RETENTION.toSeconds())), commands.createPreviousFills()));
+    }
+
+    private boolean isSharded() {
+        return !config.getShards().isEmpty();
+    }
+
+    private int getEndOfDayFormat() {
+        return isSharded() ? CutRoot.FORMAT_VERSION : CreateCut.FORMAT_VERSION;
     }
 
     /** Closes the dates before {@code tradeDate} without an archive. */
     private void closeDates(LocalDate tradeDate) {
         long position = submitAll(
-                Stream.of(new PinEndOfDay(tradeDate, "close-" + tradeDate, "", CreateCut.FORMAT_VERSION, false, true)));
+                Stream.of(new PinEndOfDay(tradeDate, "close-" + tradeDate, "", getEndOfDayFormat(), false, true)));
         cutTaker.client().getCut(position).join().close();
         submitAll(Stream.of(new CloseDates(tradeDate, position, NO_ARCHIVE_CHECKSUM, true)));
     }

@@ -8,6 +8,7 @@ import io.ruthven.eod.EndOfDayJob;
 import io.ruthven.eod.EndOfDayRequest;
 import io.ruthven.eod.EndOfDayRequest.Option;
 import io.ruthven.eod.JobContext;
+import io.ruthven.export.ExportFormat;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.simulator.cluster.SimulatedClient;
@@ -21,6 +22,7 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -111,8 +113,15 @@ public final class EndOfDayOperator implements AutoCloseable {
 
     private BlockingTask startRun(
             LocalDate tradeDate, Set<Option> options, Consumer<RuntimeException> onVisibleFailure) {
-        EndOfDayRequest request =
-                new EndOfDayRequest(tradeDate, root.resolve(tradeDate + "-" + random.nextInt(2)), "", options);
+        int directoryIndex = random.nextInt(2);
+        EndOfDayRequest request = new EndOfDayRequest(
+                tradeDate,
+                root.resolve(tradeDate + "-" + directoryIndex),
+                "",
+                options,
+                Set.of(),
+                cluster.isSharded() && directoryIndex == 1 ? EndOfDayRequest.ALL_SLICES : null,
+                EnumSet.allOf(ExportFormat.class));
         directories.add(request.outputDirectory());
         tradeDates.add(tradeDate);
         SimulatedClient client = cluster.startClient(ClientSettings.DEFAULT);
