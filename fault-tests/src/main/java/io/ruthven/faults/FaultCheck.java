@@ -163,8 +163,7 @@ public final class FaultCheck implements Callable<Integer> {
             throws IOException, InterruptedException {
         BufferedReader minorityIds = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
         ClusterConfig config = ClusterConfig.load(remoteConfigFile);
-        try (Workload workload =
-                new Workload(config, createScript(seed))) {
+        try (Workload workload = new Workload(config, createScript(seed))) {
             workload.startLoad(rate, cutInterval);
             workload.startAdministration(remoteConfigFile, directory, administrationInterval);
             printEvent("load started with seed " + seed);

@@ -31,6 +31,7 @@ class ArchitectureTest {
             "client.file.OutputFile",
             "protocol.FileChecksums",
             "protocol.cut.CutFile",
+            "protocol.cut.StoredParts",
             "server.process.CollectionTrigger",
             "server.process.DiskCpuTuner",
             "server.process.HeapHeadroom",

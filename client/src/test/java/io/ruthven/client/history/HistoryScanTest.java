@@ -18,7 +18,6 @@ class HistoryScanTest {
     private static final int RECORDS_PER_PAGE = 1000;
     private static final int POSITION_COUNT = 4000;
 
-    
     private final List<CompletableFuture<HistoryScan.Page<List<Long>>>> requests = new ArrayList<>();
 
     @ParameterizedTest
@@ -27,9 +26,7 @@ class HistoryScanTest {
         // One position takes several pages.
         LongToIntFunction recordCounts = position -> position == 500 ? 3 * RECORDS_PER_PAGE : recordCount;
         HistoryScan<List<Long>> scan = new HistoryScan<>(
-                new Query.History(1, POSITION_COUNT, HistoryFilter.ofRows(0, 0, false)),
-                Awaiter.BLOCKING,
-                query -> {
+                new Query.History(1, POSITION_COUNT, HistoryFilter.ofRows(0, 0, false)), Awaiter.BLOCKING, query -> {
                     requests.add(CompletableFuture.completedFuture(readPage(query, recordCounts)));
                     return requests.get(requests.size() - 1);
                 });

@@ -49,7 +49,13 @@ final class Administrator {
     private int backupCount;
     private long backupPosition;
 
-    Administrator(Path configFile, Path directory, CommandFactory commands, LateSource lateSource, Recorder recorder, int endOfDayFormat) {
+    Administrator(
+            Path configFile,
+            Path directory,
+            CommandFactory commands,
+            LateSource lateSource,
+            Recorder recorder,
+            int endOfDayFormat) {
         this.endOfDayFormat = endOfDayFormat;
         configOption = "--config=" + configFile;
         this.directory = directory;

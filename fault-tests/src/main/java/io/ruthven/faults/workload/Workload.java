@@ -178,7 +178,8 @@ public final class Workload implements AutoCloseable {
                 directory,
                 commands,
                 new LateSource(connectClient(ClientSettings.DEFAULT), commands, recorder),
-                recorder, getEndOfDayFormat());
+                recorder,
+                getEndOfDayFormat());
         SplittableRandom random = randomSource.split();
         Map.<String, BooleanSupplier>of(
                         "an end of day",

@@ -6,7 +6,12 @@ import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.RowCursor;
 import io.ruthven.protocol.cut.RowKey;
 import java.math.BigDecimal;
+import java.util.HashSet;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The rows that differ between two cuts, compared by value, since the cuts may define an instrument differently. */
@@ -34,6 +39,7 @@ public final class CutDiff {
     private final Cut to;
     private final Valuation fromInstruments;
     private final Valuation toInstruments;
+    private final Set<Integer> rescaledIds = new HashSet<>();
 
     /** Requires two whole cuts, or the same slices of equally divided ones. */
     public CutDiff(Cut from, Cut to) {
@@ -45,6 +51,14 @@ public final class CutDiff {
         this.to = to;
         fromInstruments = new Valuation(from);
         toInstruments = new Valuation(to);
+        Map<Integer, Instrument> earlierInstruments = fromInstruments.getInstruments().stream()
+                .collect(Collectors.toMap(Instrument::id, Function.identity()));
+        for (Instrument later : toInstruments.getInstruments()) {
+            Instrument earlier = earlierInstruments.getOrDefault(later.id(), later);
+            if (earlier.quantityScale() != later.quantityScale() || earlier.getCashScale() != later.getCashScale()) {
+                rescaledIds.add(later.id());
+            }
+        }
     }
 
     /** Returns the changes lazily, in key order. */
@@ -60,6 +74,11 @@ public final class CutDiff {
 
     private Optional<Change> findNextChange(RowCursor fromRows, RowCursor toRows) {
         while (fromRows.getKey() != RowCursor.END_KEY || toRows.getKey() != RowCursor.END_KEY) {
+            if (fromRows.getKey() == toRows.getKey() && areEncodedAlike(fromRows, toRows)) {
+                fromRows.advance();
+                toRows.advance();
+                continue;
+            }
             long key = Math.min(fromRows.getKey(), toRows.getKey());
             Kind kind = key < fromRows.getKey() ? Kind.ADDED : key < toRows.getKey() ? Kind.REMOVED : Kind.CHANGED;
             Amounts before = kind == Kind.ADDED ? Amounts.ZERO : consumeRow(fromRows, fromInstruments);
@@ -71,6 +90,13 @@ public final class CutDiff {
             }
         }
         return Optional.empty();
+    }
+
+    /** Recognizes most unchanged rows without decimal arithmetic. */
+    private boolean areEncodedAlike(RowCursor fromRows, RowCursor toRows) {
+        return fromRows.getQuantity() == toRows.getQuantity()
+                && fromRows.getCash().equals(toRows.getCash())
+                && !rescaledIds.contains(fromRows.getInstrumentId());
     }
 
     private static Amounts consumeRow(RowCursor rows, Valuation instruments) {
