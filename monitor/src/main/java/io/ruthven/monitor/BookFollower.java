@@ -77,7 +77,7 @@ public final class BookFollower {
         CutHeader header;
         try (Cut cut = createCut(client, new SliceRange(0, Math.min(sliceCount, SLICES_PER_DOWNLOAD) - 1))) {
             header = cut.getHeader();
-            book = new Book(cut);
+            book = new Book(cut.decodeAttributeNames(), cut.decodeInstrumentEntries());
             book.loadSlices(cut);
         }
         position = header.position();

@@ -1,5 +1,6 @@
 package io.ruthven.monitor.book;
 
+import io.ruthven.protocol.cut.AttributeName;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.AttributeOwner;
 import io.ruthven.protocol.command.Attributes;
@@ -54,11 +55,11 @@ public final class Book {
         void onRow(int accountIndex, int row, boolean isAdded);
     }
 
-    /** Takes the reference data of {@code cut}. Its slices follow with {@link #loadSlices}. */
-    public Book(CutContents cut) {
+    /** Takes the reference data of a cut. Its slices follow with {@link #loadSlices}. */
+    public Book(List<AttributeName> attributeNames, List<InstrumentEntry> instrumentEntries) {
         Field.BUILT_IN.forEach(field -> fieldsByName.put(field.name(), field));
-        cut.decodeAttributeNames().forEach(name -> defineAttribute(name.kind(), name.name()));
-        for (InstrumentEntry entry : cut.decodeInstrumentEntries()) {
+        attributeNames.forEach(name -> defineAttribute(name.kind(), name.name()));
+        for (InstrumentEntry entry : instrumentEntries) {
             instrumentIndexer.addKey(entry.instrument().id());
             instruments.add(new InstrumentEntry(entry.instrument(), shareValue(sharedAttributes, entry.attributes())));
         }

@@ -19,7 +19,7 @@ const shortFormat = new Intl.NumberFormat('en-US', {notation: 'compact', maximum
 const getElement = id => document.getElementById(id);
 const formatNumber = (format, value) => (value === null || value === undefined ? MISSING : format.format(value));
 const formatTime = time => new Date(time).toLocaleTimeString('en-GB');
-const formatName = name => name.replaceAll('_', ' ');
+const formatName = name => (name === 'account_name' ? 'account' : name.replaceAll('_', ' '));
 
 let book = null;
 
@@ -202,7 +202,7 @@ async function readGroups({parameters, conditions}) {
       : {text: key[field] || '(none)', href: createHref([...conditions, ['where', `${field}=${key[field]}`]])};
   };
   return {
-    note: `${body.group_count > body.groups.length ? `Largest ${body.groups.length} of ` : ''}${exactFormat.format(body.group_count)} at ${describeOrigin(body)}`,
+    note: `${body.group_count > body.groups.length ? `Largest ${body.groups.length} of ` : 'All '}${exactFormat.format(body.group_count)} at ${describeOrigin(body)}`,
     rows: [body.total, ...body.groups],
     columns: [
       [isAccount ? 'account' : formatName(field), describeKey],
@@ -219,7 +219,7 @@ async function readRows({parameters, account}) {
   const count = Number(parameters.get('count') ?? 200);
   const body = await fetchJson('v1/rows', {account_id: parameters.get('account_id'), count});
   return {
-    note: `${body.row_count > count ? `Largest ${count} of ` : ''}${exactFormat.format(body.row_count)} at ${describeOrigin(body)}`,
+    note: `${body.row_count > count ? `Largest ${count} of ` : 'All '}${exactFormat.format(body.row_count)} at ${describeOrigin(body)}`,
     more: body.row_count > count ? {text: 'Show more rows', href: createHref([...account, ['count', 5 * count]])} : undefined,
     rows: body.rows,
     columns: [
