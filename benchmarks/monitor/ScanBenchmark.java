@@ -24,7 +24,8 @@ import java.util.stream.IntStream;
 
 /** The CPU time of the monitor's scans and of one fill, without a cluster. Arguments: rows, accounts, instruments. */
 public final class ScanBenchmark {
-    private static final Map<String, Integer> VALUE_COUNTS = Map.of("desk", 20, "entity", 4, "sector", 8, "client", 50_000);
+    private static final Map<String, Integer> VALUE_COUNTS =
+            Map.of("desk", 20, "entity", 4, "sector", 8, "client", 50_000);
     private static final SplittableRandom RANDOM = new SplittableRandom(1);
 
     public static void main(String[] arguments) {
@@ -38,22 +39,34 @@ public final class ScanBenchmark {
         Valuation valuation = new Valuation(book, new Prices(marks, List.of(), "USD"));
         measureCpu("prices", instrumentCount, () -> new Valuation(book, new Prices(marks, List.of(), "USD")));
         GroupScan.Request byDesk = new GroupScan.Request(List.of("desk"), Map.of());
-        measureCpu("figures by desk", rowCount, () -> GroupScan.scanBook(book, valuation, AccountBaselines.UNKNOWN, byDesk));
+        measureCpu(
+                "figures by desk",
+                rowCount,
+                () -> GroupScan.scanBook(book, valuation, AccountBaselines.UNKNOWN, byDesk));
         List<Limit> limits = new ArrayList<>();
         LimitTracker tracker = null;
         for (String scope : List.of("desk", "entity", "sector", "client")) {
             for (int value = 0; value < VALUE_COUNTS.get(scope); value++) {
                 limits.add(new Limit(0, "", scope, "v" + value, "", Measure.GROSS_EXPOSURE, null, BigDecimal.TEN, ""));
             }
-            LimitTracker current = new LimitTracker(book, new LimitsFile("", limits), "USD", true, (reading, status) -> {});
+            LimitTracker current =
+                    new LimitTracker(book, new LimitsFile("", limits), "USD", true, (reading, status) -> {});
             measureCpu("new marks, with limits up to " + scope, rowCount, () -> current.revalueCells(valuation));
             tracker = current;
         }
         LimitTracker last = tracker;
         measureCpu("fills", 250_000, () -> {
-            for (int index = 0; index < 250_000; index++) {
-                book.applyChange(createChange(RANDOM.nextInt(accountCount) + 1, RANDOM.nextInt(100) + 1), last);
-                last.checkLimits(index);
+            int[] accountIndexes = new int[32];
+            for (int index = 0; index < 250_000; index += accountIndexes.length) {
+                List<RowChange> changes = IntStream.range(0, accountIndexes.length)
+                        .mapToObj(unused -> createChange(RANDOM.nextInt(accountCount) + 1, RANDOM.nextInt(100) + 1))
+                        .toList();
+                book.prefetchChanges(changes, accountIndexes);
+                last.prefetchCells(accountIndexes, accountIndexes.length);
+                for (RowChange change : changes) {
+                    book.applyChange(change, last);
+                    last.checkLimits(index);
+                }
             }
         });
     }
@@ -72,7 +85,8 @@ public final class ScanBenchmark {
                         .withNameIndexes(List.of(name.equals("entity") ? 0 : 1)));
             }
             for (int row = 0; row < rowCount / accountCount; row++) {
-                book.applyChange(createChange(id, RANDOM.nextInt(instrumentCount) + 1), (account, changedRow, isAdded) -> {});
+                book.applyChange(
+                        createChange(id, RANDOM.nextInt(instrumentCount) + 1), (account, changedRow, isAdded) -> {});
             }
         }
         return book;
@@ -80,7 +94,8 @@ public final class ScanBenchmark {
 
     private static RowChange createChange(int accountId, int instrumentId) {
         long quantity = RANDOM.nextInt(-1000, 1000);
-        return new RowChange(accountId, instrumentId, BigDecimal.valueOf(quantity), BigDecimal.valueOf(quantity * -12_345, 2));
+        return new RowChange(
+                accountId, instrumentId, BigDecimal.valueOf(quantity), BigDecimal.valueOf(quantity * -12_345, 2));
     }
 
     private static String pickValue(String name) {
@@ -91,11 +106,12 @@ public final class ScanBenchmark {
     private static void measureCpu(String name, long unitCount, Runnable task) {
         OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         long bestNs = Long.MAX_VALUE;
-        for (int run = 0; run < 7; run++) {
+        for (int run = 0; run < 15; run++) {
             long startNs = system.getProcessCpuTime();
             task.run();
             bestNs = Math.min(bestNs, system.getProcessCpuTime() - startNs);
         }
-        System.out.printf("%-40s %6d ms of CPU, %7.1f ns each%n", name, bestNs / 1_000_000, (double) bestNs / unitCount);
+        System.out.printf(
+                "%-40s %6d ms of CPU, %7.1f ns each%n", name, bestNs / 1_000_000, (double) bestNs / unitCount);
     }
 }

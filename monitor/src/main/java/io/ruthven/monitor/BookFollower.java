@@ -30,6 +30,7 @@ import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.protocol.wire.LiveMarks;
 import io.ruthven.risk.valuation.Prices;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -45,6 +46,8 @@ import org.jspecify.annotations.Nullable;
  * has the right marks. A replica tells only its current marks, so the positions before their first one are skipped.
  */
 public final class BookFollower {
+    static final int PREFETCH_EVENT_COUNT = 32;
+
     /** Bounds the memory of the download. */
     private static final int SLICES_PER_DOWNLOAD = 32;
 
@@ -56,6 +59,8 @@ public final class BookFollower {
     private final Book book;
     private final String currency;
     private final DailyBaseline baseline;
+    private final List<RowChange> prefetchedChanges = new ArrayList<>();
+    private final int[] prefetchedAccounts = new int[PREFETCH_EVENT_COUNT];
     private LimitTracker limits;
     private long position;
 
@@ -138,6 +143,18 @@ public final class BookFollower {
         limits.restoreStatuses(earlierStatuses);
         baseline.applyTo(limits);
         finishBatch(position);
+    }
+
+    /** Loads what up to {@link #PREFETCH_EVENT_COUNT} {@code upcoming} events will read into the cache. */
+    void prefetchEvents(List<ChangeEvent> upcoming) {
+        prefetchedChanges.clear();
+        for (ChangeEvent event : upcoming) {
+            if (!event.changes().isEmpty()) {
+                prefetchedChanges.add(event.changes().get(0));
+            }
+        }
+        book.prefetchChanges(prefetchedChanges, prefetchedAccounts);
+        limits.prefetchCells(prefetchedAccounts, prefetchedChanges.size());
     }
 
     void applyEvent(ChangeEvent event) throws InterruptedException {

@@ -214,7 +214,13 @@ public final class Monitor implements AutoCloseable {
 
     /** Marks that change faster than batches arrive leave the book without figures at the end of each. */
     private void applyBatch(BookFollower follower, ChangeReader.TimedBatch timed) throws InterruptedException {
-        for (ChangeEvent event : timed.batch().events()) {
+        List<ChangeEvent> batch = timed.batch().events();
+        for (int index = 0; index < batch.size(); index++) {
+            if (index % BookFollower.PREFETCH_EVENT_COUNT == 0) {
+                follower.prefetchEvents(
+                        batch.subList(index, Math.min(batch.size(), index + BookFollower.PREFETCH_EVENT_COUNT)));
+            }
+            ChangeEvent event = batch.get(index);
             boolean wasValued = follower.isValued();
             follower.applyEvent(event);
             if (!wasValued || !event.referenceCommands().isEmpty()) {

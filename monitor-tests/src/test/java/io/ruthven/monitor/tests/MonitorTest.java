@@ -2,15 +2,25 @@ package io.ruthven.monitor.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ruthven.cli.risk.MonitorBaseline;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.csv.CsvOptions;
+import io.ruthven.monitor.Monitor;
+import io.ruthven.monitor.MonitorSettings;
+import io.ruthven.monitor.MonitorState;
+import io.ruthven.monitor.MonitorStatus;
 import io.ruthven.monitor.tests.RunningMonitor.Event;
 import io.ruthven.monitor.tests.RunningMonitor.Subscription;
+import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.command.Transfer;
 import java.io.IOException;
@@ -21,6 +31,8 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.Base64;
 import java.util.List;
@@ -100,6 +112,48 @@ class MonitorTest {
                         "ruthven_monitor_limit_status{key=\"\",measure=\"gross_exposure\",scope=\"firm\",symbol=\"\"} 1.0",
                         "ruthven_monitor_limits{status=\"ok\"} 1.0",
                         "ruthven_monitor_gross_exposure{currency=\"USD\"} 1000.0");
+    }
+
+    /** The cluster logs a split of this many rows in several commands. */
+    @Test
+    void largeSplitAndItsReversalChangeRowsAndMarksAtOnePosition() throws IOException {
+        int holderCount = 5000;
+        for (int id = 10; id < 10 + holderCount; id++) {
+            var unusedDefinition = book.client.submit(new PutAccount(new Account(id, "holder-" + id, "")));
+            var unusedFill = book.client.submit(book.createFill(id, 1, 2));
+        }
+        book.applyCommand(book.createFill(1, 2, 1));
+        startMonitor("sector,Energy,,gross_exposure,999999,1000000\nsymbol,ACME,,quantity,,10000\n");
+        try (Subscription events = monitor.subscribe()) {
+            assertThat(events.readEvent().data().findValuesAsString("status")).containsExactly("warning");
+            LocalDate exDate = SmallBook.TRADE_DATE.plusDays(1);
+            Split split = new Split(FillId.ofBackOffice(exDate, "split"), 1, 4, 1, "test");
+            long splitPosition = book.applyCommand(split);
+            assertEvent(events.readEvent(), "breach", splitPosition, "40000");
+            long reversalPosition =
+                    book.applyCommand(new Reversal(FillId.ofBackOffice(exDate, "undo"), split.id(), "test"));
+            assertEvent(events.readEvent(), "recovery", reversalPosition, "10000");
+            long fillPosition = book.applyCommand(book.createFill(10, 1, -1));
+            assertEvent(events.readEvent(), "recovery", fillPosition, "999900");
+        }
+    }
+
+    @Test
+    void busyMonitorSaysThatItLags() throws Exception {
+        MonitorSettings settings =
+                new MonitorSettings(null, CsvOptions.DEFAULT, false, null, Duration.ofSeconds(1), Duration.ofDays(1));
+        Path configFile = book.cluster.getCluster().getConfigFile();
+        try (Monitor direct =
+                Monitor.start(settings, () -> RuthvenClient.connect(configFile), MonitorBaseline::new, message -> {})) {
+            MonitorStatus lagging = direct.readBook(
+                            "wait",
+                            follower -> RunningMonitor.waitUntil(
+                                    direct::getStatus, status -> status.state() == MonitorState.LAGGING))
+                    .value();
+
+            assertThat(lagging.lagMs()).isGreaterThan(1000);
+            RunningMonitor.waitUntil(direct::getStatus, status -> status.state() == MonitorState.STALE_MARKS);
+        }
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.ExchangeRate;
 import io.ruthven.protocol.command.Execution;
+import io.ruthven.protocol.command.Expiry;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Instrument;
@@ -134,6 +135,11 @@ final class RandomBook {
         FillId id = FillId.ofBackOffice(tradeDate.plusDays(1), "split-" + ++commandCount);
         applyCommand(new Split(id, instrumentId, numerator, 1, "test"));
         return id;
+    }
+
+    /** The end of day that closes its date retires it, and moves its cash to a generated instrument. */
+    void expireLastInstrument() {
+        applyCommand(new Expiry(createBackOfficeId(), instrumentCount--, pickPrice(), null, "test"));
     }
 
     void reverseBooking(FillId originalId) {

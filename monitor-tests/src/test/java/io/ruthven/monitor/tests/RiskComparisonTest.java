@@ -73,10 +73,15 @@ class RiskComparisonTest {
         book.splitInstrument(2, 3);
         assertThat(compareAtRest().at("/firm/profit").isNull()).isFalse();
 
-        endOfDayDirectory = directory.resolve("eod");
-        cluster.runJson("eod", "--trade-date", book.tradeDate, "--output-directory", endOfDayDirectory, "--confirm");
-        book.startNextDate();
-        assertThat(trade().at("/firm/profit_since_eod").isNull()).isFalse();
+        book.expireLastInstrument();
+        for (int day = 0; day < 2; day++) {
+            endOfDayDirectory = directory.resolve("eod-" + day);
+            cluster.runJson(
+                    "eod", "--trade-date", book.tradeDate, "--output-directory", endOfDayDirectory, "--confirm");
+            book.startNextDate();
+            assertThat(trade().at("/firm/profit_since_eod").isNull()).isFalse();
+        }
+        assertThat(monitor.getJson(GROUPS).toString()).contains("CASH.").doesNotContain("S7");
         book.reverseBooking(book.bookOpening());
         book.bookOpening();
         compareAtRest();

@@ -2,6 +2,7 @@ package io.ruthven.monitor.book;
 
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Attributes;
+import io.ruthven.rows.collection.Prefetch;
 import java.util.Arrays;
 
 /** One account and its rows, in ascending order of instrument index. The rows are contiguous, so a scan reads them in sequence. */
@@ -45,6 +46,14 @@ public final class AccountRows {
 
     long getCashLow(int row) {
         return amounts[AMOUNT_COUNT * row + 2];
+    }
+
+    /** Loads the first {@code maxCount} rows into the cache, and returns a value that depends on them. */
+    long prefetchRows(int maxCount) {
+        int count = Math.min(rowCount, maxCount);
+        return count == 0
+                ? 0
+                : Prefetch.loadRange(amounts, 0, AMOUNT_COUNT * count) + instruments[0] + instruments[count - 1];
     }
 
     /** Returns the result of a binary search: a negative number if the row is missing. */

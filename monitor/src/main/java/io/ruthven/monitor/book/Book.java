@@ -1,30 +1,29 @@
 package io.ruthven.monitor.book;
 
-import io.ruthven.protocol.cut.AttributeName;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.AttributeOwner;
 import io.ruthven.protocol.command.Attributes;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.SetAttributes;
+import io.ruthven.protocol.cut.AttributeName;
 import io.ruthven.protocol.cut.CutContents;
 import io.ruthven.protocol.cut.InstrumentEntry;
 import io.ruthven.protocol.cut.InvalidSelectionException;
 import io.ruthven.protocol.cut.RowBatch;
+import io.ruthven.protocol.feed.ChangeSink;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.protocol.number.Decimals;
 import io.ruthven.rows.collection.KeyIndexer;
+import io.ruthven.rows.collection.Prefetch;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntConsumer;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -34,10 +33,7 @@ public final class Book {
     /** Equal desks and attributes share one object, up to this many distinct ones. */
     private static final int MAX_SHARED_COUNT = 100_000;
 
-    /** A scan gives each thread at least this many rows. */
-    private static final int MIN_ROWS_PER_WORKER = 100_000;
-
-    private static final int ACCOUNTS_PER_BLOCK = 128;
+    private static final int PREFETCHED_ROW_COUNT = 16;
 
     private final KeyIndexer accountIndexer =
             new KeyIndexer(ThreadLocalRandom.current().nextLong());
@@ -48,6 +44,7 @@ public final class Book {
     private final Map<String, Field> fieldsByName = new LinkedHashMap<>();
     private final Map<String, String> sharedDesks = new ConcurrentHashMap<>();
     private final Map<Attributes, Attributes> sharedAttributes = new ConcurrentHashMap<>();
+    private int[] scalesByInstrument = {};
     private long rowCount;
 
     /** Is told of a row before and after it changes. */
@@ -60,8 +57,7 @@ public final class Book {
         Field.BUILT_IN.forEach(field -> fieldsByName.put(field.name(), field));
         attributeNames.forEach(name -> defineAttribute(name.kind(), name.name()));
         for (InstrumentEntry entry : instrumentEntries) {
-            instrumentIndexer.addKey(entry.instrument().id());
-            instruments.add(new InstrumentEntry(entry.instrument(), shareValue(sharedAttributes, entry.attributes())));
+            putEntry(new InstrumentEntry(entry.instrument(), shareValue(sharedAttributes, entry.attributes())));
         }
     }
 
@@ -129,14 +125,9 @@ public final class Book {
     }
 
     public void putInstrument(Instrument instrument) {
-        int index = instrumentIndexer.addKey(instrument.id());
-        if (index == instruments.size()) {
-            instruments.add(new InstrumentEntry(instrument, Attributes.NONE));
-        } else {
-            instruments.set(
-                    index,
-                    new InstrumentEntry(instrument, instruments.get(index).attributes()));
-        }
+        int index = instrumentIndexer.findIndex(instrument.id());
+        putEntry(new InstrumentEntry(
+                instrument, index < 0 ? Attributes.NONE : instruments.get(index).attributes()));
     }
 
     /** Returns the account's index. */
@@ -186,34 +177,45 @@ public final class Book {
             account.removeRow(row);
             rowCount--;
         } else {
-            addChange(account, row, change, instruments.get(instrumentIndex).instrument());
+            addChange(account, row, change, scalesByInstrument[instrumentIndex]);
             observer.onRow(accountIndex, row, true);
         }
     }
 
-    /** Passes each account's index to one of several workers, which run in parallel, and returns them. */
-    public <T extends IntConsumer> List<T> scanAccounts(Supplier<T> workerFactory) {
-        long workerCount = Math.min(ForkJoinPool.getCommonPoolParallelism(), rowCount / MIN_ROWS_PER_WORKER) + 1;
-        AtomicInteger nextIndex = new AtomicInteger();
-        return IntStream.range(0, (int) workerCount)
-                .parallel()
-                .mapToObj(unused -> {
-                    T worker = workerFactory.get();
-                    for (int start; (start = nextIndex.getAndAdd(ACCOUNTS_PER_BLOCK)) < accounts.size(); ) {
-                        int end = Math.min(accounts.size(), start + ACCOUNTS_PER_BLOCK);
-                        for (int index = start; index < end; index++) {
-                            worker.accept(index);
-                        }
-                    }
-                    return worker;
-                })
-                .toList();
+    /**
+     * Loads what {@link #applyChange} will read into the cache, one level at a time, so that the misses overlap.
+     *
+     * @param accountIndexes receives the index of each change's account, or a negative number
+     */
+    public void prefetchChanges(List<RowChange> changes, int[] accountIndexes) {
+        long sum = 0;
+        for (RowChange change : changes) {
+            sum += accountIndexer.prefetchKey(change.accountId())
+                    + instrumentIndexer.prefetchKey(change.instrumentId());
+        }
+        for (int slot = 0; slot < changes.size(); slot++) {
+            accountIndexes[slot] = accountIndexer.findIndex(changes.get(slot).accountId());
+            int instrumentIndex = instrumentIndexer.findIndex(changes.get(slot).instrumentId());
+            sum += instrumentIndex < 0 ? 0 : scalesByInstrument[instrumentIndex];
+        }
+        for (int slot = 0; slot < changes.size(); slot++) {
+            sum += accountIndexes[slot] < 0
+                    ? 0
+                    : accounts.get(accountIndexes[slot]).getRowCount();
+        }
+        for (int slot = 0; slot < changes.size(); slot++) {
+            sum += accountIndexes[slot] < 0
+                    ? 0
+                    : accounts.get(accountIndexes[slot]).prefetchRows(PREFETCHED_ROW_COUNT);
+        }
+        Prefetch.keepLoads(sum);
     }
 
-    private static void addChange(AccountRows account, int row, RowChange change, Instrument instrument) {
-        long quantity =
-                change.quantity().movePointRight(instrument.quantityScale()).longValue();
-        BigDecimal cash = change.cash().movePointRight(instrument.getCashScale());
+    private static void addChange(AccountRows account, int row, RowChange change, int scales) {
+        long quantity = change.quantity()
+                .movePointRight(ChangeSink.getQuantityScale(scales))
+                .longValue();
+        BigDecimal cash = change.cash().movePointRight(ChangeSink.getCashScale(scales));
         long cashLow = cash.longValue();
         long cashHigh = cash.precision() <= Decimals.MAX_SCALE
                 ? cashLow >> 63
@@ -227,6 +229,19 @@ public final class Book {
                 .filter(field -> field.owner() == owner && field.attributeIndex() >= 0)
                 .count();
         fieldsByName.putIfAbsent(name, new Field(name, owner, (int) index));
+    }
+
+    private void putEntry(InstrumentEntry entry) {
+        int index = instrumentIndexer.addKey(entry.instrument().id());
+        if (index == instruments.size()) {
+            instruments.add(entry);
+        }
+        if (index == scalesByInstrument.length) {
+            scalesByInstrument = Arrays.copyOf(scalesByInstrument, 2 * index + 1);
+        }
+        instruments.set(index, entry);
+        scalesByInstrument[index] = ChangeSink.packScales(
+                entry.instrument().quantityScale(), entry.instrument().getCashScale());
     }
 
     private void addAccount(AccountRows account) {

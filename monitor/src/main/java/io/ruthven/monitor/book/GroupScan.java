@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -101,7 +100,7 @@ public final class GroupScan {
     public static Result scanBook(Book book, Valuation valuation, AccountBaselines baselines, Request request) {
         GroupScan scan = new GroupScan(book, valuation, baselines, request);
         Map<List<String>, AccountClass> classes = new HashMap<>();
-        for (Worker worker : book.scanAccounts(() -> scan.new Worker())) {
+        for (Worker worker : AccountScan.scanBook(book, valuation, new int[0], () -> scan.new Worker())) {
             scan.checkGroupCount(worker.groupCount);
             worker.classes.forEach((key, added) -> classes.merge(key, added, AccountClass::addClass));
         }
@@ -185,13 +184,23 @@ public final class GroupScan {
         return values;
     }
 
-    private final class Worker implements IntConsumer {
+    private final class Worker implements AccountScan.Worker {
         final Map<List<String>, AccountClass> classes = new HashMap<>();
         int groupCount;
 
         @Override
-        public void accept(int accountIndex) {
+        public long prefetchAccount(int accountIndex) {
             AccountRows account = book.getAccounts().get(accountIndex);
+            return account.account.id() + (long) account.attributes.entries().size();
+        }
+
+        @Override
+        public long prefetchInstrument(int instrumentIndex) {
+            return hasWholeAccounts ? 0 : instrumentClasses[instrumentIndex];
+        }
+
+        @Override
+        public void visitAccount(int accountIndex, AccountRows account) {
             if (groupCount > MAX_GROUP_COUNT
                     || !matchesConditions(AttributeOwner.ACCOUNT, field -> field.getValue(account))) {
                 return;

@@ -22,7 +22,13 @@ public final class Totals {
 
     public void addRow(AccountRows account, int row) {
         int instrument = account.getInstrument(row);
-        sums.addRow(instrument, account.getQuantity(row), account.getCashHigh(row), account.getCashLow(row));
+        sums.addRow(
+                instrument,
+                account.getQuantity(row),
+                account.getCashHigh(row),
+                account.getCashLow(row),
+                valuation.getQuantityWord(instrument),
+                valuation.getCashWord(instrument));
         rowCount++;
         unvaluedRowCount += valuation.lacksInput(account, row) ? 1 : 0;
         if (quantity != null) {
@@ -59,10 +65,6 @@ public final class Totals {
         if (quantity != null) {
             quantity.addSum(Objects.requireNonNull(other.quantity));
         }
-    }
-
-    public boolean hasRows() {
-        return rowCount > 0;
     }
 
     public boolean isValued() {

@@ -8,7 +8,6 @@ import io.ruthven.risk.valuation.Prices;
 import io.ruthven.risk.valuation.UnitValues;
 import java.math.BigDecimal;
 import java.util.List;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +21,10 @@ public final class Valuation {
     private final Prices prices;
     private final List<Instrument> instruments;
     private final byte[] missingInputs;
+
+    /** The two words of {@link #unitValues} for each instrument, side by side, so that a row takes one cache miss. */
+    private final long[] words;
+
     private final boolean isComplete;
 
     /**
@@ -48,7 +51,10 @@ public final class Valuation {
                 .map(instrument -> BigDecimal.valueOf(1, instrument.quantityScale()))
                 .toArray(BigDecimal[]::new));
         missingInputs = new byte[instruments.size()];
+        words = new long[2 * instruments.size()];
         IntStream.range(0, missingInputs.length).parallel().forEach(index -> {
+            words[2 * index] = unitValues.getQuantityWord(index);
+            words[2 * index + 1] = unitValues.getCashWord(index);
             Instrument instrument = instruments.get(index);
             missingInputs[index] =
                     !prices.hasRate(instrument) ? LACKS_RATE : prices.hasMark(instrument) ? 0 : LACKS_MARK;
@@ -65,8 +71,7 @@ public final class Valuation {
     /** Describes the missing input of up to {@code maxCount} instruments whose rows need it. */
     public List<String> listMissingInputs(Book book, int maxCount) {
         boolean[] isNeeded = new boolean[instruments.size()];
-        book.scanAccounts(() -> (IntConsumer) index -> {
-            AccountRows account = book.getAccounts().get(index);
+        AccountScan.<AccountScan.Worker>scanBook(book, this, new int[0], () -> (index, account) -> {
             for (int row = 0; row < account.getRowCount(); row++) {
                 if (lacksInput(account, row) && !isNeeded[account.getInstrument(row)]) {
                     isNeeded[account.getInstrument(row)] = true;
@@ -81,6 +86,14 @@ public final class Valuation {
                 .distinct()
                 .limit(maxCount)
                 .toList();
+    }
+
+    long getQuantityWord(int instrument) {
+        return words[2 * instrument];
+    }
+
+    long getCashWord(int instrument) {
+        return words[2 * instrument + 1];
     }
 
     /** A flat row needs no mark, and a row of zeros no exchange rate. */

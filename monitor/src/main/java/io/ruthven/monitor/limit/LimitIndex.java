@@ -3,6 +3,7 @@ package io.ruthven.monitor.limit;
 import io.ruthven.monitor.book.AccountRows;
 import io.ruthven.monitor.book.Book;
 import io.ruthven.monitor.book.Field;
+import io.ruthven.protocol.cut.InstrumentEntry;
 import io.ruthven.protocol.cut.InvalidSelectionException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,6 +11,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the cells to which a row belongs. A cell is the intersection of a set of accounts and a set of instruments. */
@@ -22,6 +25,7 @@ final class LimitIndex {
         @Nullable
         Map<InstrumentSet, Cell> cellsByInstruments;
 
+        private int number;
         private boolean hasMember;
     }
 
@@ -30,17 +34,31 @@ final class LimitIndex {
         private boolean hasMember;
     }
 
+    /** With more sets of one field, each thread of a scan would keep more sums than fit its cache. */
+    private static final int MAX_UNORDERED_SET_COUNT = 1024;
+
+    final AccountSet firm = new AccountSet();
     final List<Cell> cells = new ArrayList<>();
     final List<LimitCheck> checks = new ArrayList<>();
     final Cell firmCell;
 
     private final Book book;
     private final LimitsFile file;
-    private final AccountSet firm = new AccountSet();
     private final Map<Field, Map<String, AccountSet>> accountSets = new LinkedHashMap<>();
     private final Map<Field, Map<String, InstrumentSet>> instrumentSets = new LinkedHashMap<>();
-    private final List<AccountSet[]> setsByAccount;
-    private InstrumentSet[][] setsByInstrument = {};
+
+    /** For each account, its set or null in each field of {@link #accountSets}. */
+    private @Nullable AccountSet[] setsByAccount;
+
+    private final int fieldCount;
+
+    /** Instruments of one class are in the same sets. */
+    private int[] classesByInstrument = {};
+
+    private InstrumentSet[][] setsByClass = {};
+
+    /** Accounts that change later keep their offset, which costs only speed. */
+    final int[] scanOrder;
 
     /** Throws a {@link CsvException} for a limit that cannot apply to {@code book}. */
     LimitIndex(Book book, LimitsFile file, String currency) {
@@ -48,45 +66,60 @@ final class LimitIndex {
         this.file = file;
         firmCell = openCell(firm, null);
         file.limits().forEach(limit -> addLimit(limit, currency));
-        setsByAccount = new ArrayList<>(
-                book.getAccounts().parallelStream().map(this::findSets).toList());
+        fieldCount = accountSets.size();
+        setsByAccount = new AccountSet[fieldCount * book.getAccounts().size()];
+        IntStream.range(0, book.getAccounts().size()).parallel().forEach(this::indexAccount);
         indexInstruments();
+        scanOrder = orderAccounts();
     }
 
-    AccountSet[] getAccountSets(int accountIndex) {
-        return setsByAccount.get(accountIndex);
+    /** Returns the number of fields that limits select accounts by. */
+    int getFieldCount() {
+        return fieldCount;
     }
 
-    InstrumentSet[] getInstrumentSets(int instrumentIndex) {
-        return setsByInstrument[instrumentIndex];
+    @Nullable
+    AccountSet findAccountSet(int accountIndex, int fieldIndex) {
+        return setsByAccount[accountIndex * fieldCount + fieldIndex];
+    }
+
+    int getClassCount() {
+        return setsByClass.length;
+    }
+
+    int getInstrumentClass(int instrumentIndex) {
+        return classesByInstrument[instrumentIndex];
+    }
+
+    InstrumentSet[] getInstrumentSets(int instrumentClass) {
+        return setsByClass[instrumentClass];
     }
 
     /** Follows the definition or a change of an account. */
     void indexAccount(int accountIndex) {
-        AccountSet[] sets = findSets(book.getAccounts().get(accountIndex));
-        if (accountIndex == setsByAccount.size()) {
-            setsByAccount.add(sets);
-        } else {
-            setsByAccount.set(accountIndex, sets);
+        int offset = accountIndex * fieldCount;
+        if (offset + fieldCount > setsByAccount.length) {
+            setsByAccount = Arrays.copyOf(setsByAccount, offset + offset / 8 + fieldCount);
+        }
+        AccountRows account = book.getAccounts().get(accountIndex);
+        for (Map.Entry<Field, Map<String, AccountSet>> field : accountSets.entrySet()) {
+            AccountSet set = field.getValue().get(Field.foldCase(field.getKey().getValue(account)));
+            // Several threads run this, so reading first avoids invalidating their cache lines.
+            if (set != null && !set.hasMember) {
+                set.hasMember = true;
+            }
+            setsByAccount[offset++] = set;
         }
     }
 
-    /** Instruments with the same sets share one array, which then stays in the cache during a scan. */
     void indexInstruments() {
-        Map<List<InstrumentSet>, InstrumentSet[]> arrays = new HashMap<>();
-        setsByInstrument = new InstrumentSet[book.getInstruments().size()][];
-        Arrays.setAll(setsByInstrument, index -> {
-            List<InstrumentSet> sets = new ArrayList<>();
-            instrumentSets.forEach((field, setsByValue) -> {
-                InstrumentSet set = setsByValue.get(
-                        Field.foldCase(field.getValue(book.getInstruments().get(index))));
-                if (set != null) {
-                    set.hasMember = true;
-                    sets.add(set);
-                }
-            });
-            return arrays.computeIfAbsent(sets, key -> key.toArray(InstrumentSet[]::new));
-        });
+        Map<List<InstrumentSet>, Integer> classes = new LinkedHashMap<>();
+        classesByInstrument = book.getInstruments().stream()
+                .mapToInt(entry -> classes.computeIfAbsent(findInstrumentSets(entry), sets -> classes.size()))
+                .toArray();
+        setsByClass = classes.keySet().stream()
+                .map(sets -> sets.toArray(InstrumentSet[]::new))
+                .toArray(InstrumentSet[][]::new);
     }
 
     /** Refuses a key or a symbol that nothing has, because a misspelt limit would never be breached. */
@@ -188,19 +221,42 @@ final class LimitIndex {
         return cell;
     }
 
-    private AccountSet[] findSets(AccountRows account) {
-        List<AccountSet> sets = new ArrayList<>(accountSets.size() + 1);
-        sets.add(firm);
-        accountSets.forEach((field, setsByValue) -> {
-            AccountSet set = setsByValue.get(Field.foldCase(field.getValue(account)));
+    private List<InstrumentSet> findInstrumentSets(InstrumentEntry entry) {
+        List<InstrumentSet> sets = new ArrayList<>();
+        instrumentSets.forEach((field, setsByValue) -> {
+            InstrumentSet set = setsByValue.get(Field.foldCase(field.getValue(entry)));
             if (set != null) {
-                // Several threads run this, so reading first avoids invalidating their cache lines.
-                if (!set.hasMember) {
-                    set.hasMember = true;
-                }
+                set.hasMember = true;
                 sets.add(set);
             }
         });
-        return sets.toArray(AccountSet[]::new);
+        return sets;
+    }
+
+    /** Sorts the accounts by the field that has the most sets, among those whose sets have several accounts. */
+    private int[] orderAccounts() {
+        int accountCount = book.getAccounts().size();
+        List<Map<String, AccountSet>> fields = List.copyOf(accountSets.values());
+        OptionalInt found = IntStream.range(0, fieldCount)
+                .filter(index -> fields.get(index).size() > MAX_UNORDERED_SET_COUNT
+                        && fields.get(index).size() < accountCount / 2)
+                .reduce((first, second) ->
+                        fields.get(first).size() < fields.get(second).size() ? second : first);
+        if (found.isEmpty()) {
+            return new int[0];
+        }
+        int setCount = 0;
+        for (AccountSet set : fields.get(found.getAsInt()).values()) {
+            set.number = ++setCount;
+        }
+        long[] keys = IntStream.range(0, accountCount)
+                .parallel()
+                .mapToLong(account -> {
+                    AccountSet set = findAccountSet(account, found.getAsInt());
+                    return (long) (set == null ? 0 : set.number) << Integer.SIZE | account;
+                })
+                .toArray();
+        Arrays.parallelSort(keys);
+        return Arrays.stream(keys).mapToInt(key -> (int) key).toArray();
     }
 }

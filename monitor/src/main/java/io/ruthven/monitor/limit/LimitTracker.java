@@ -2,19 +2,19 @@ package io.ruthven.monitor.limit;
 
 import io.ruthven.monitor.book.AccountBaselines;
 import io.ruthven.monitor.book.AccountRows;
+import io.ruthven.monitor.book.AccountScan;
 import io.ruthven.monitor.book.Book;
 import io.ruthven.monitor.book.Figures;
-import io.ruthven.monitor.book.Totals;
 import io.ruthven.monitor.book.Valuation;
 import io.ruthven.monitor.limit.LimitIndex.AccountSet;
 import io.ruthven.monitor.limit.LimitIndex.InstrumentSet;
+import io.ruthven.rows.collection.Prefetch;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
-import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -92,29 +92,18 @@ public final class LimitTracker implements Book.RowObserver {
     }
 
     public void revalueCells(Valuation valuation) {
-        List<Worker> workers = book.scanAccounts(() -> new Worker(valuation));
+        List<CellSummer> workers =
+                AccountScan.scanBook(book, valuation, index.scanOrder, () -> new CellSummer(index, valuation));
+        workers.parallelStream().forEach(CellSummer::finishScan);
         // Visiting a cell takes several cache misses, so the parallel pass also finds the few whose statuses change.
         index.cells.parallelStream()
                 .filter(cell -> {
-                    cell.setTotals(mergeTotals(cell, workers, valuation));
+                    cell.setTotals(CellSummer.mergeTotals(cell, workers));
                     return hasNewStatus(cell);
                 })
                 .toList()
                 .forEach(this::markChanged);
         isValued = true;
-    }
-
-    private static Totals mergeTotals(Cell cell, List<Worker> workers, Valuation valuation) {
-        Totals merged = null;
-        for (Worker worker : workers) {
-            Totals part = worker.totalsByCell[cell.index];
-            if (merged == null) {
-                merged = part;
-            } else if (part != null) {
-                merged.addTotals(part);
-            }
-        }
-        return merged == null ? new Totals(valuation, cell.sumsQuantity) : merged;
     }
 
     private boolean hasNewStatus(Cell cell) {
@@ -166,14 +155,27 @@ public final class LimitTracker implements Book.RowObserver {
             return;
         }
         AccountRows account = book.getAccounts().get(accountIndex);
-        for (AccountSet accounts : index.getAccountSets(accountIndex)) {
-            adjustCell(accounts.wholeCell, account, row, isAdded);
-            if (accounts.cellsByInstruments != null) {
-                for (InstrumentSet instruments : index.getInstrumentSets(account.getInstrument(row))) {
-                    adjustCell(accounts.cellsByInstruments.get(instruments), account, row, isAdded);
+        adjustCells(index.firm, account, row, isAdded);
+        for (int field = 0; field < index.getFieldCount(); field++) {
+            AccountSet accounts = index.findAccountSet(accountIndex, field);
+            if (accounts != null) {
+                adjustCells(accounts, account, row, isAdded);
+            }
+        }
+    }
+
+    /** Continues {@link Book#prefetchChanges} with the cells of the first {@code count} accounts. */
+    public void prefetchCells(int[] accountIndexes, int count) {
+        double sum = 0;
+        for (int depth = 0; isValued && depth < Cell.PREFETCH_DEPTH; depth++) {
+            for (int slot = 0; slot < count; slot++) {
+                for (int field = 0; accountIndexes[slot] >= 0 && field < index.getFieldCount(); field++) {
+                    AccountSet accounts = index.findAccountSet(accountIndexes[slot], field);
+                    sum += accounts == null || accounts.wholeCell == null ? 0 : accounts.wholeCell.prefetchSums(depth);
                 }
             }
         }
+        Prefetch.keepLoads((long) sum);
     }
 
     /** Reports the limits whose status at {@code position} is new. Requires {@link #isValued}, and a complete position. */
@@ -237,10 +239,21 @@ public final class LimitTracker implements Book.RowObserver {
     }
 
     private void addBaseline(int accountIndex, int sign) {
-        for (AccountSet accounts : index.getAccountSets(accountIndex)) {
-            if (accounts.wholeCell != null) {
+        for (int field = -1; field < index.getFieldCount(); field++) {
+            AccountSet accounts = field < 0 ? index.firm : index.findAccountSet(accountIndex, field);
+            if (accounts != null && accounts.wholeCell != null) {
                 accounts.wholeCell.baseline.addAccount(accountIndex, sign);
                 markChanged(accounts.wholeCell);
+            }
+        }
+    }
+
+    private void adjustCells(AccountSet accounts, AccountRows account, int row, boolean isAdded) {
+        adjustCell(accounts.wholeCell, account, row, isAdded);
+        if (accounts.cellsByInstruments != null) {
+            for (InstrumentSet instruments :
+                    index.getInstrumentSets(index.getInstrumentClass(account.getInstrument(row)))) {
+                adjustCell(accounts.cellsByInstruments.get(instruments), account, row, isAdded);
             }
         }
     }
@@ -260,52 +273,6 @@ public final class LimitTracker implements Book.RowObserver {
         if (!cell.isChanged) {
             cell.isChanged = true;
             changedCells.add(cell);
-        }
-    }
-
-    /** Sums some accounts into its own totals of each cell. */
-    private final class Worker implements IntConsumer {
-        final @Nullable Totals[] totalsByCell = new Totals[index.cells.size()];
-        private final Valuation valuation;
-        private final Totals accountTotals;
-
-        Worker(Valuation valuation) {
-            this.valuation = valuation;
-            accountTotals = new Totals(valuation, false);
-        }
-
-        @Override
-        public void accept(int accountIndex) {
-            AccountRows account = book.getAccounts().get(accountIndex);
-            accountTotals.setAccount(account);
-            for (AccountSet accounts : index.getAccountSets(accountIndex)) {
-                if (accounts.wholeCell != null) {
-                    openTotals(accounts.wholeCell).addTotals(accountTotals);
-                }
-                if (accounts.cellsByInstruments != null) {
-                    addRows(account, accounts.cellsByInstruments);
-                }
-            }
-        }
-
-        private void addRows(AccountRows account, Map<InstrumentSet, Cell> cells) {
-            for (int row = 0; row < account.getRowCount(); row++) {
-                for (InstrumentSet instruments : index.getInstrumentSets(account.getInstrument(row))) {
-                    Cell cell = cells.get(instruments);
-                    if (cell != null) {
-                        openTotals(cell).addRow(account, row);
-                    }
-                }
-            }
-        }
-
-        private Totals openTotals(Cell cell) {
-            Totals totals = totalsByCell[cell.index];
-            if (totals == null) {
-                totals = new Totals(valuation, cell.sumsQuantity);
-                totalsByCell[cell.index] = totals;
-            }
-            return totals;
         }
     }
 }

@@ -58,6 +58,11 @@ public final class ExactFactors {
         return bestScale;
     }
 
+    /** Returns n such that the magnitude of {@code value} is at most 2^n. It is 63 for {@link #NOT_COMPACT}. */
+    private static int countBits(long value) {
+        return Long.SIZE - Long.numberOfLeadingZeros(value ^ (value >> 63));
+    }
+
     private long toCompact(BigDecimal factor) {
         if (factor.scale() > scale) {
             return factor.signum() == 0 ? 0 : NOT_COMPACT;
@@ -115,14 +120,19 @@ public final class ExactFactors {
         void addProduct(long valueHigh, long valueLow, int instrument, long compact) {
             if (valueHigh == valueLow >> 63) {
                 addProduct(valueLow, instrument, compact);
+            } else if (Long.SIZE + countBits(valueHigh) + countBits(compact) < 126 && high >> 62 == high >> 63) {
+                // With 9 decimals, cash of 10 billion already exceeds 64 bits.
+                addCompact(
+                        valueHigh * compact + Math.multiplyHigh(valueLow, compact) + ((valueLow >> 63) & compact),
+                        valueLow * compact);
             } else {
                 spillProduct(new Int128(valueHigh, valueLow).toBigInteger(), instrument);
             }
         }
 
         void subtractProduct(long valueHigh, long valueLow, int instrument) {
-            if (valueHigh == valueLow >> 63 && valueLow != Long.MIN_VALUE) {
-                addProduct(-valueLow, instrument);
+            if (valueHigh != Long.MIN_VALUE) {
+                addProduct(valueLow == 0 ? -valueHigh : ~valueHigh, -valueLow, instrument, compactFactors[instrument]);
             } else {
                 spillProduct(new Int128(valueHigh, valueLow).toBigInteger().negate(), instrument);
             }
