@@ -11,3 +11,33 @@ replication window and the time to catch up. The simulator has distances, but no
 
 The smallest cluster has eight machines for the first and the last voters, three voters and three machines with two shard servers each for the sharded
 cluster, and a load generator for each. Both run at once, so that one schedule of faults serves both. `benchmarks/sites` was rehearsed on one machine at 5,000 fills/s.
+
+## Results
+
+One run of 440 s at commit ed12683c, with TLS and default settings, on virtual machines of 8 cores, and of 4 for two shard servers. The round trips were 4 ms between east and west, and 60 ms from each to far.
+The generators were 1 ms from east and stayed connected. Processors differ by up to a factor of 2 between such machines, and the network is a tunnel that uses their cores.
+A site was cut off, killed 3 s later, and restarted without its resume records; unsynced writes survived. Both runs verified every acknowledgement and cut:
+116 million and 172 with five voters, and 114 million and 168 with shard servers.
+
+| Five voters; three with shard servers | Longest gap, ms | Then p50, ms | Slowest cut, ms | Caught up after its start, s |
+| --- | --- | --- | --- | --- |
+| No fault | | 9 to 11; 7 | 180; 173 | |
+| Five additions and three removals, one of the leader | 73 | 8 to 13 | 100 | |
+| East, with the leader, is lost for 90 s | **659; 697** | 68; 68 | 357; 606 | 23; 34 |
+| The leader returns to east, 84; 95 s after that start | 77; 39 | 13; 7 | 320; 103 | |
+| West is lost for 22 s | 63; 58 | 73; 64 | 268; 323 | 14; 11 |
+| Far is lost for 20 s | 54; 20 | 15; 9 | 241; 153 | 13; 12 |
+
+West won both elections by itself, so the move to the nearest site was not needed, and has run only in the simulator. Slices had three copies again 77 s after the loss of east,
+60 of them the timeout. `status` took 1.1 to 1.8 s without a site and 0.8 to 1.2 s otherwise, with the start of its JVM beside the generator.
+
+**The gap misses its target of 0.5 s.** The logs account for 280 ms: 141 of silence, and a round trip to far each for the pre-vote and the vote. The first entry and the first fill need one more each, so the
+limit is 400 ms. I did not find the other 260 to 300. My guess is TCP's slow start on the connection from west to far, which had carried only statuses. The backlog was gone 1.3 s after the loss.
+
+With east back and the leader still in west, the p50 of the five voters was 24 ms, against 11 ms for the three. I did not find why.
+
+## Wrong guesses
+
+- I expected the new leader to count as `slow_link` under that backlog, which would have held the leadership outside east for 10 minutes. It did not.
+- `status` once showed no under-replicated slice a second after the leader had assigned the new copies. It took a server that called itself serving to serve every slice of a map that it had read later,
+  so `safe_to_stop` could be wrong too. It now asks each server for its slices.

@@ -32,7 +32,7 @@ record SliceHealth(SliceStatus status, Map<Integer, Set<Integer>> servedSlices, 
 
     private static final long REQUEST_TIMEOUT_NS = 2_000_000_000;
 
-    /** Asks each server that serves only some of its slices which those are. */
+    /** Asks each server which slices it serves, because its status may predate the map. */
     static CompletableFuture<SliceHealth> queryServers(RuthvenClient client, SliceStatus slices, ClusterStatus status) {
         SliceHealth health = new SliceHealth(slices, new ConcurrentHashMap<>(), new HashSet<>());
         List<CompletableFuture<?>> requests = new ArrayList<>();
@@ -41,9 +41,7 @@ record SliceHealth(SliceStatus status, Map<Integer, Set<Integer>> servedSlices, 
             if (server.checkpointPosition() >= slices.stablePosition()) {
                 health.durableIds.add(id);
             }
-            if (server.isServing()) {
-                health.servedSlices.put(id, Set.copyOf(slices.map().listSlices(id)));
-            } else if (server.role() == ReplicaStatus.Role.SHARD) {
+            if (server.role() == ReplicaStatus.Role.SHARD) {
                 requests.add(
                         requestCopies(client, id).thenAccept(copies -> health.servedSlices.put(id, copies.slices())));
             }
