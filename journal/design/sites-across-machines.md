@@ -32,7 +32,8 @@ West won both elections by itself, so the move to the nearest site was not neede
 60 of them the timeout. `status` took 1.1 to 1.8 s without a site and 0.8 to 1.2 s otherwise, with the start of its JVM beside the generator.
 
 **The gap misses its target of 0.5 s.** The logs account for 280 ms: 141 of silence, and a round trip to far each for the pre-vote and the vote. The first entry and the first fill need one more each, so the
-limit is 400 ms. I did not find the other 260 to 300. My guess is TCP's slow start on the connection from west to far, which had carried only statuses. The backlog was gone 1.3 s after the loss.
+limit is 400 ms. I first blamed TCP's slow start on the connection from west to far, which had carried only statuses. But the simulator, with the same distances, one fill and no slow start,
+takes 530 ms. So about two more round trips are in the protocol, and only the last 130 to 170 ms come with the load. I have not traced either. The backlog was gone 1.3 s after the loss.
 
 With east back and the leader still in west, the p50 of the five voters was 24 ms, against 11 ms for the three. I did not find why.
 
