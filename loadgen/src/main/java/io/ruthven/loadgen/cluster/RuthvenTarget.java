@@ -97,6 +97,12 @@ public final class RuthvenTarget implements Target, AutoCloseable {
     }
 
     @Override
+    public long getEarliestCutEpochMs() {
+        SlicedCuts cuts = slicedCuts;
+        return cuts == null ? Long.MIN_VALUE : cuts.getEarliestCutEpochMs();
+    }
+
+    @Override
     public Supplier<DeliveredCut> awaitCutRequest() {
         SlicedCuts cuts = slicedCuts;
         if (cuts == null) {

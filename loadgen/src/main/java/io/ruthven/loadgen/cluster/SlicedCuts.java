@@ -51,12 +51,20 @@ final class SlicedCuts implements AutoCloseable {
         if (consumers.partition().count() == 1) {
             return UUID.randomUUID().toString();
         }
-        long intervalMs = consumers.sharedCutInterval().toMillis();
-        long dueMs = ((System.currentTimeMillis() + MAX_CLOCK_ERROR_MS) / intervalMs + 1) * intervalMs;
+        long dueMs = getNextDueMs();
         for (long nowMs = System.currentTimeMillis(); nowMs < dueMs; nowMs = System.currentTimeMillis()) {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(dueMs - nowMs));
         }
         return "bench-" + dueMs;
+    }
+
+    long getEarliestCutEpochMs() {
+        return consumers.partition().count() == 1 ? Long.MIN_VALUE : getNextDueMs() - MAX_CLOCK_ERROR_MS;
+    }
+
+    private long getNextDueMs() {
+        long intervalMs = consumers.sharedCutInterval().toMillis();
+        return ((System.currentTimeMillis() + MAX_CLOCK_ERROR_MS) / intervalMs + 1) * intervalMs;
     }
 
     void startLiveBooks(String marksVersion) {

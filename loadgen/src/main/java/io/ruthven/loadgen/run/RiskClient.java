@@ -35,7 +35,7 @@ public final class RiskClient {
 
     /** {@code onVerified} receives the model at the cut's position, on the verifier's thread. */
     Sample takeCut(Consumer<ReferenceModel> onVerified) {
-        try (Verifier.Hold ignored = verifier.acquireHold()) {
+        try (Verifier.Hold ignored = verifier.acquireHold(target.getEarliestCutEpochMs())) {
             Supplier<Target.DeliveredCut> request = target.awaitCutRequest();
             long startNs = System.nanoTime();
             Target.DeliveredCut cut = request.get();

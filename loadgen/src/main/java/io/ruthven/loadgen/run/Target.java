@@ -65,6 +65,11 @@ public interface Target {
         return this::takeCut;
     }
 
+    /** Returns the time before which no process requests the next cut that {@link #awaitCutRequest} would share. */
+    default long getEarliestCutEpochMs() {
+        return Long.MIN_VALUE;
+    }
+
     /** Starts a checkpoint without waiting for its completion. */
     void requestCheckpoint();
 

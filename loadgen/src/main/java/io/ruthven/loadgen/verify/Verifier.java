@@ -31,7 +31,12 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class Verifier implements Agent {
     /** Keeps the model from passing the position of a response that has not arrived yet. */
     public final class Hold implements AutoCloseable {
+        private final long startEpochMs;
         private volatile long position;
+
+        private Hold(long startEpochMs) {
+            this.startEpochMs = startEpochMs;
+        }
 
         /** Declares that no later observation of this holder is below {@code minPosition}. */
         public void advanceTo(long minPosition) {
@@ -92,7 +97,12 @@ public final class Verifier implements Agent {
 
     /** Stops the model. Call this before sending a request, and close the result after {@link #addObservation}. */
     public Hold acquireHold() {
-        Hold hold = new Hold();
+        return acquireHold(Long.MIN_VALUE);
+    }
+
+    /** Stops the model from {@code startEpochMs} on, before which no process sends the request. */
+    public Hold acquireHold(long startEpochMs) {
+        Hold hold = new Hold(startEpochMs);
         holds.add(hold);
         return hold;
     }
@@ -150,8 +160,9 @@ public final class Verifier implements Agent {
     private void advanceModel() {
         // Holds are read before the inbox: a holder adds its observation before it releases the hold.
         long limit = settledPosition;
+        long nowMs = System.currentTimeMillis();
         for (Hold hold : holds) {
-            limit = Math.min(limit, hold.position);
+            limit = nowMs < hold.startEpochMs ? limit : Math.min(limit, hold.position);
         }
         // A barrier request is read before the inbox too, so the observations that precede it are received below.
         CompletableFuture<Void> barrierRequest = barrierRequests.poll();

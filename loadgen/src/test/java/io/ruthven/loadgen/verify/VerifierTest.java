@@ -13,6 +13,15 @@ class VerifierTest {
     private final Verifier verifier = new Verifier(new Book(1, new Book.Size(10, 2, 10)));
 
     @Test
+    void holdOfALaterRequestDelaysNoEarlierObservation() {
+        verifier.addObservation(new Observation("cut", 5, model -> {}));
+        try (Verifier.Hold ignored = verifier.acquireHold(Long.MAX_VALUE)) {
+            pollUntilSettled();
+            assertThat(verifier.getCheckedObservationCount()).isEqualTo(1);
+        }
+    }
+
+    @Test
     void barrierWaitsForEarlierObservationsOnly() {
         try (Verifier.Hold hold = verifier.acquireHold()) {
             verifier.addObservation(new Observation("read", 5, model -> {}));
