@@ -79,7 +79,7 @@ final class FeedBook extends LiveBook {
         sliceCount = cut.getSliceCount();
         slices = cut.getSlices();
         views = new RecentViews(client.getLoop());
-        verifier = new ViewVerifier(client, slices, views, executor, new ViewVerifier.Observer() {
+        verifier = new ViewVerifier(client, slices, views, new ViewVerifier.Observer() {
             @Override
             public void onVerified(long cutPosition) {
                 verifiedPosition.accumulateAndGet(cutPosition, Math::max);

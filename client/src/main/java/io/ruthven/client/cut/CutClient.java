@@ -1,5 +1,6 @@
 package io.ruthven.client.cut;
 
+import java.util.concurrent.Executor;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.EpochMicros;
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CutClient implements AutoCloseable {
     private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
+    public static final int RENDER_THREAD_COUNT = Math.min(8, PROCESSOR_COUNT);
     private static final int DEFAULT_STREAM_COUNT = Math.max(1, Math.min(3, PROCESSOR_COUNT / 2));
 
     /** A replica of release 0.3.0 takes a newer command type for malformed. */
@@ -51,6 +53,7 @@ public final class CutClient implements AutoCloseable {
     private final PartPool pool = new PartPool(PartPool.DEFAULT_MAX_FREE_BYTES);
     private final PieceClient pieces;
     private final Runnable closeListener = this::close;
+    private @Nullable Executor renderWorkers;
     private volatile Consumer<DownloadProgress> progressListener = progress -> {};
 
     /** Opens up to three connections to each replica. From eight processors on, each has its own thread. */
@@ -78,6 +81,14 @@ public final class CutClient implements AutoCloseable {
      */
     public void setProgressListener(Consumer<DownloadProgress> listener) {
         progressListener = listener;
+    }
+
+    /** Internal: the threads on which live books render. On a book's own executor, a render would delay its feed. */
+    public synchronized Executor getRenderWorkers() {
+        if (renderWorkers == null) {
+            renderWorkers = client.getPlatform().startLowPriorityPool("book-render", RENDER_THREAD_COUNT);
+        }
+        return renderWorkers;
     }
 
     /** Returns whether this instance or its {@link RuthvenClient} has been closed. */

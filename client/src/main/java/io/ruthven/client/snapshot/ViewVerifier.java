@@ -1,5 +1,6 @@
 package io.ruthven.client.snapshot;
 
+import io.ruthven.client.cut.CutClient;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.cut.AgreedSummary;
 import io.ruthven.client.cut.PieceClient;
@@ -16,7 +17,6 @@ import io.ruthven.rows.cut.SliceWarmUp;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -26,9 +26,6 @@ import java.util.stream.Stream;
  * if the view differs from the cluster, so its result never depends on the book being right. Thread-safe.
  */
 public final class ViewVerifier {
-    private static final int RENDER_PARALLELISM =
-            Math.min(8, Runtime.getRuntime().availableProcessors());
-
     /** Learns how the book relates to the cuts. */
     public interface Observer {
         /** Every byte of the book's view at {@code position} matches the confirmed cut. */
@@ -46,13 +43,13 @@ public final class ViewVerifier {
     private final PieceRenderer renderer;
 
     public ViewVerifier(
-            RuthvenClient client, SliceRange slices, RecentViews views, Executor executor, Observer observer) {
+            RuthvenClient client, SliceRange slices, RecentViews views, Observer observer) {
         this.client = client;
         this.slices = slices;
         this.views = views;
         this.observer = observer;
         client.getPlatform().startWarmUp("render-warm-up", SliceWarmUp::warmUp);
-        renderer = new PieceRenderer(executor, RENDER_PARALLELISM, pool, () -> {});
+        renderer = new PieceRenderer(client.getCutClient().getRenderWorkers(), CutClient.RENDER_THREAD_COUNT, pool, client.getPlatform()::yieldCore);
     }
 
     public CompletableFuture<BookSnapshot> createSnapshot(String requestId, String marksVersion) {
