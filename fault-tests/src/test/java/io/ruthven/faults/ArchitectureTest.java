@@ -37,6 +37,7 @@ class ArchitectureTest {
             "server.process.HeapHeadroom",
             "server.process.HeapMonitor",
             "server.process.MachineIdentity",
+            "server.process.SequencerCpuTuner",
             "server.process.SystemFiles",
             "server.process.ReplicaProcess",
             "server.process.ResumeMemory",
