@@ -140,6 +140,6 @@ final class WideBookGenerator {
 
     /** A few have no exact result in a split of 3 for 2. */
     private BigDecimal generateQuantity() {
-        return BigDecimal.valueOf((random.nextBoolean() ? 1 : -1) * (random.nextInt(300) == 0 ? 1 : 8));
+        return BigDecimal.valueOf((random.nextBoolean() ? 1L : -1L) * (random.nextInt(300) == 0 ? 1 : 8));
     }
 }

@@ -1,8 +1,8 @@
 package io.ruthven.client.snapshot;
 
-import io.ruthven.client.cut.CutClient;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.cut.AgreedSummary;
+import io.ruthven.client.cut.CutClient;
 import io.ruthven.client.cut.PieceClient;
 import io.ruthven.client.cut.VerifiedPieces;
 import io.ruthven.protocol.command.CreateCut;
@@ -42,14 +42,17 @@ public final class ViewVerifier {
     private final PartPool pool = new PartPool(PartPool.DEFAULT_MAX_FREE_BYTES);
     private final PieceRenderer renderer;
 
-    public ViewVerifier(
-            RuthvenClient client, SliceRange slices, RecentViews views, Observer observer) {
+    public ViewVerifier(RuthvenClient client, SliceRange slices, RecentViews views, Observer observer) {
         this.client = client;
         this.slices = slices;
         this.views = views;
         this.observer = observer;
         client.getPlatform().startWarmUp("render-warm-up", SliceWarmUp::warmUp);
-        renderer = new PieceRenderer(client.getCutClient().getRenderWorkers(), CutClient.RENDER_THREAD_COUNT, pool, client.getPlatform()::yieldCore);
+        renderer = new PieceRenderer(
+                client.getCutClient().getRenderWorkers(),
+                CutClient.RENDER_THREAD_COUNT,
+                pool,
+                client.getPlatform()::yieldCore);
     }
 
     public CompletableFuture<BookSnapshot> createSnapshot(String requestId, String marksVersion) {
