@@ -258,8 +258,11 @@ public final class ReferenceModel {
         boolean mayPrecedeItsVersion = command.getMinVersion() > firstVersion;
         if (reason == Reason.OUT_OF_ORDER) {
             // No rejection at admission, under version 1 or of a copy's original is retained for this client.
+            // Nor is the success under version 1 of a command without an identity.
             return mayPrecedeItsVersion
                     || wasRejectedInVersion1(command)
+                    || (getBookings(command).isEmpty()
+                            && findVersion1Position(command, 0).isPresent())
                     || (wasRejected && command instanceof Fill && repeatedCommands.contains(command));
         }
         // Version 1 retains no results, so a client reports the rejection of its retry as unknown.
