@@ -63,6 +63,11 @@ final class ClusterAdministration {
                 .pollReplicas(replicaIds);
     }
 
+    CompletableFuture<Response.Data> getActivity(int replicaId) {
+        return sessions.callReplica(
+                replicaId, new Request.GetActivity(), Response.Data.class, Math.min(timeoutNs, MAX_STATUS_TIMEOUT_NS));
+    }
+
     CompletableFuture<List<IntakeStatus>> listIntakeStatuses() {
         return getStatus().thenCompose(status -> {
             List<CompletableFuture<Optional<IntakeStatus>>> answers = status.replicas().stream()

@@ -32,6 +32,7 @@ import io.ruthven.protocol.wire.MembershipChange;
 import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.SliceStatus;
 import io.ruthven.protocol.wire.UnlistedAction;
 import io.ruthven.protocol.wire.Watermark;
@@ -383,6 +384,11 @@ public final class RuthvenClient implements AutoCloseable {
     /** Returns the encoded answer to any query. Every query but a position read is linearizable. */
     public CompletableFuture<Versioned<byte[]>> query(Query query) {
         return runQuery(query, 0, Function.identity());
+    }
+
+    /** Internal: returns the samples of one voter's status page. */
+    public CompletableFuture<Response.Data> getActivity(int replicaId) {
+        return calls.startCall(() -> administration.getActivity(replicaId));
     }
 
     /** Like {@link #getStatus}, and includes the learners and shard servers unless this client is restricted to some replicas. */

@@ -46,7 +46,9 @@ final class AccountEndpoint {
                         .orElseThrow(() -> ApiException.ofBadRequest("parameter account is required")));
         Response.Answer answer = call.runQuery(new Query.Positions(account.id(), 0));
         List<PositionRow> allRows = PositionRow.decodeAll(account.id(), answer.fragment());
-        List<PositionRow> rows = allRows.subList(0, Math.min(allRows.size(), MAX_ROW_COUNT));
+        long offset = call.findParameter("offset", 0, Integer.MAX_VALUE).orElse(0L);
+        List<PositionRow> rows =
+                allRows.stream().skip(offset).limit(MAX_ROW_COUNT).toList();
         List<String> instrumentIds =
                 rows.stream().map(row -> Integer.toString(row.instrumentId())).toList();
         Map<Integer, Instrument> instruments = new HashMap<>();

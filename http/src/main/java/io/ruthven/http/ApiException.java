@@ -35,7 +35,7 @@ final class ApiException extends RuntimeException {
     }
 
     Body toBody() {
-        return new Body(code, String.valueOf(getMessage()));
+        return new Body(code, ErrorText.omitClassNames(String.valueOf(getMessage())));
     }
 
     private static int toStatus(ErrorCode code) {

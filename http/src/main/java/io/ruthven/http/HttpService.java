@@ -42,7 +42,8 @@ public final class HttpService implements AutoCloseable {
                 .addRoute("GET", "/metrics", new MetricsEndpoint(process, metrics, dataDirectory)::getMetrics)
                 .addRoute("GET", "/v1/status", status::getClusterStatus)
                 .addRoute("GET", "/v1/activity", status::getActivity)
-                .addRoute("GET", "/v1/account", AccountEndpoint::getAccount, "account")
+                .addRoute("GET", "/v1/leader-activity", status::getLeaderActivity)
+                .addRoute("GET", "/v1/account", AccountEndpoint::getAccount, "account", "offset")
                 .addRoute(
                         "GET",
                         "/v1/changes",

@@ -2,6 +2,8 @@ package io.ruthven.http;
 
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.LogEntry;
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.server.sequencer.context.ReplicaListener;
 import java.time.Instant;
@@ -21,16 +23,45 @@ public final class ReplicaMetrics implements ReplicaListener {
     private static final int SIGNIFICANT_DIGITS = 2;
     private static final long UNKNOWN_POSITION = -1;
 
-    /** About one second of activity. The rate is null while this replica catches up, and latencies are null if this replica acknowledged nothing. */
+    /**
+     * About one second of activity. The rate is null while this replica catches up, and latencies are null if it acknowledged
+     * nothing. Only a leader counts rejections, which include conflicts.
+     */
     record Sample(
             Instant time,
             @Nullable Long commandsPerSecond,
+            long rejectionsPerSecond,
             @Nullable Double medianAckMs,
-            @Nullable Double p99AckMs) {}
+            @Nullable Double p99AckMs) {
+        private void encode(ByteWriter writer) {
+            writer.writeVarLong(time.toEpochMilli())
+                    .writeVarLong(commandsPerSecond == null ? 0 : commandsPerSecond + 1);
+            writer.writeVarLong(rejectionsPerSecond)
+                    .writeVarLong(encodeLatency(medianAckMs))
+                    .writeVarLong(encodeLatency(p99AckMs));
+        }
+
+        static Sample decode(ByteReader reader) {
+            Instant time = Instant.ofEpochMilli(reader.readVarLong());
+            long rate = reader.readVarLong();
+            return new Sample(
+                    time, rate == 0 ? null : rate - 1, reader.readVarLong(), readLatency(reader), readLatency(reader));
+        }
+
+        private static long encodeLatency(@Nullable Double milliseconds) {
+            return milliseconds == null ? 0 : Math.round(milliseconds * 1000) + 1;
+        }
+
+        private static @Nullable Double readLatency(ByteReader reader) {
+            long value = reader.readVarLong();
+            return value == 0 ? null : (double) (value - 1) / 1000;
+        }
+    }
 
     private final AtomicLongArray resultCounts = new AtomicLongArray(Status.values().length);
     private final AtomicLong commandCount = new AtomicLong();
     private final SingleWriterRecorder latencyMicros = new SingleWriterRecorder(MAX_LATENCY_MICROS, SIGNIFICANT_DIGITS);
+    private volatile byte[] encodedSamples = {};
     private long lastPosition = UNKNOWN_POSITION;
 
     // Guarded by this.
@@ -38,6 +69,7 @@ public final class ReplicaMetrics implements ReplicaListener {
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
     private boolean wasReady;
     private long sampledCommandCount;
+    private long sampledRejectionCount;
     private long sampledNs = System.nanoTime();
 
     /** A checkpoint moves the position without any command being applied. */
@@ -64,6 +96,11 @@ public final class ReplicaMetrics implements ReplicaListener {
         latencyMicros.recordValueWithCount(Math.min(Math.max(latencyNs / 1000, 0), MAX_LATENCY_MICROS), answeredCount);
     }
 
+    @Override
+    public byte[] getEncodedActivity() {
+        return encodedSamples;
+    }
+
     long getResultCount(Status status) {
         return resultCounts.get(status.getCode());
     }
@@ -82,6 +119,10 @@ public final class ReplicaMetrics implements ReplicaListener {
         long nowNs = System.nanoTime();
         long count = commandCount.get();
         long rate = Math.round((double) (count - sampledCommandCount) * 1e9 / (double) (nowNs - sampledNs));
+        long rejectionCount = getResultCount(Status.REJECTED) + getResultCount(Status.CONFLICT);
+        long rejectionRate =
+                Math.round((double) (rejectionCount - sampledRejectionCount) * 1e9 / (double) (nowNs - sampledNs));
+        sampledRejectionCount = rejectionCount;
         sampledCommandCount = count;
         sampledNs = nowNs;
         if (samples.size() == MAX_SAMPLE_COUNT) {
@@ -90,9 +131,11 @@ public final class ReplicaMetrics implements ReplicaListener {
         samples.add(new Sample(
                 Instant.now(),
                 wasReady && isReady ? rate : null,
+                rejectionRate,
                 getPercentileMs(interval, 50),
                 getPercentileMs(interval, 99)));
         wasReady = isReady;
+        encodedSamples = new ByteWriter().writeList(samples, Sample::encode).toByteArray();
     }
 
     private static @Nullable Double getPercentileMs(Histogram micros, double percentile) {

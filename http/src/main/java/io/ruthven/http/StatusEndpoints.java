@@ -5,9 +5,12 @@ import io.ruthven.client.ClusterStatus;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.config.ReplicaAddress;
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.wire.ClusterHealth;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.ReplicaStatus;
+import io.ruthven.protocol.wire.Response;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -40,6 +43,7 @@ final class StatusEndpoints {
 
     record ReplicaBody(
             int id,
+            boolean isShardServer,
             @Nullable String url,
             String role,
             @Nullable Long term,
@@ -107,6 +111,26 @@ final class StatusEndpoints {
         call.sendJson(Map.of("samples", metrics.getSamples()));
     }
 
+    void getLeaderActivity(ApiCall call) throws IOException {
+        ReplicaStatus status = call.getStatus();
+        List<ReplicaMetrics.Sample> samples = metrics.getSamples();
+        if (status.leaderId() == 0) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, "this replica knows no leader");
+        } else if (status.leaderId() != status.replicaId()) {
+            if (!Feature.LEADER_ACTIVITY.isActiveIn(status.stateMachineVersion())) {
+                throw new ApiException(
+                        ErrorCode.UNAVAILABLE, "until all replicas are upgraded, only the leader's own page has this");
+            }
+            Response.Data data =
+                    LocalSession.awaitResult(openClient(status.clusterId()).getActivity(status.leaderId()));
+            samples = data.length() == 0
+                    ? List.of()
+                    : new ByteReader(data.array(), data.offset(), data.length())
+                            .readList(ReplicaMetrics.Sample::decode);
+        }
+        call.sendJson(Map.of("leader", status.leaderId(), "samples", samples));
+    }
+
     void getClusterStatus(ApiCall call) throws IOException {
         ClusterStatus cluster = LocalSession.awaitResult(
                 openClient(call.getStatus().clusterId()).getStatusWithLearners());
@@ -133,6 +157,7 @@ final class StatusEndpoints {
         Optional<ClusterHealth.Voter> voter = cluster.findVoter(id);
         return new ReplicaBody(
                 id,
+                config.isShard(id),
                 formatUrl(config, id),
                 status == null ? "unreachable" : status.role().getLabel(),
                 status == null ? null : status.term(),
@@ -141,7 +166,7 @@ final class StatusEndpoints {
                 voter.map(health -> health.condition().getLabel()).orElse(null),
                 voter.map(ClusterHealth.Voter::isSafeToStop).orElse(null),
                 voter.map(ClusterHealth.Voter::isSafeToReplace).orElse(null),
-                detail);
+                ErrorText.omitClassNames(detail));
     }
 
     synchronized void close() {

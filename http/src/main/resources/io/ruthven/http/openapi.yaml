@@ -44,6 +44,14 @@ paths:
           description: The samples, oldest first
           content: {application/json: {schema: {$ref: "#/components/schemas/Activity"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/leader-activity:
+    get:
+      summary: The same for the leader, which alone measures latency and counts rejections
+      responses:
+        "200":
+          description: The samples, oldest first
+          content: {application/json: {schema: {$ref: "#/components/schemas/Activity"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/sources:
     get:
       summary: The fill count and last fill of each source on each open trade date
@@ -56,9 +64,10 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/account:
     get:
-      summary: An account's first 1,000 rows, with symbols and currencies
+      summary: Up to 1,000 rows of an account, with symbols and currencies
       parameters:
         - {name: account, in: query, required: true, description: An ID or a name., schema: {type: string}}
+        - {name: offset, in: query, description: The number of rows to skip., schema: {type: integer, minimum: 0}}
       responses:
         "200":
           description: The account. An undefined one gets 404 instead.
@@ -437,8 +446,9 @@ components:
             type: object
             properties:
               id: {type: integer}
+              is_shard_server: {type: boolean}
               url: {type: [string, "null"]}
-              role: {enum: [leader, follower, candidate, recovering, replaying, learner, unreachable]}
+              role: {enum: [leader, follower, candidate, recovering, replaying, learner, shard, unreachable]}
               term: {type: [integer, "null"]}
               applied_position: {type: [integer, "null"]}
               lag: {type: [integer, "null"]}
@@ -450,6 +460,7 @@ components:
     Activity:
       type: object
       properties:
+        leader: {type: integer, description: Only from /v1/leader-activity.}
         samples:
           type: array
           items:
@@ -457,6 +468,7 @@ components:
             properties:
               time: {type: string, format: date-time}
               commands_per_second: {type: [integer, "null"], description: Null while the replica catches up.}
+              rejections_per_second: {type: integer, description: Includes conflicts. 0 except on the leader.}
               median_ack_ms: {type: [number, "null"]}
               p99_ack_ms: {type: [number, "null"]}
     Sources:

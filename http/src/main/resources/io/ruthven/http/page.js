@@ -5,7 +5,11 @@
 const REFRESH_INTERVAL_MS = 1000;
 const MAX_AGE_MS = 2500;
 const AGE_CHECK_INTERVAL_MS = 200;
-const MAX_LATENCY_AGE_SAMPLES = 10;
+// Such a request also waits for other servers, for up to 2 s in each of two rounds.
+const MAX_RELAYED_AGE_MS = 7000;
+const ROWS_PER_PAGE = 1000;
+const MAX_SOURCE_COUNT = 100;
+const MIN_SILENCE_MS = 30_000;
 const REASON_TEXTS = {
   not_bootstrapped: "the cluster is not bootstrapped",
   no_quorum: "there is no quorum",
@@ -26,7 +30,8 @@ const formatDateTime = (time) =>
     second: "2-digit",
     timeZoneName: "short",
   });
-const getAccountKey = () => new URLSearchParams(`key=${location.hash.slice(1)}`).get("key");
+const getFragmentValue = (name) => new URLSearchParams(`key=${location.hash.slice(1)}`).get(name);
+const getAccountKey = () => getFragmentValue("key");
 
 function formatAge(milliseconds) {
   const seconds = Math.max(0, milliseconds / 1000);
@@ -116,7 +121,7 @@ async function renderReplicas() {
     showHeadline("error", `Fills are refused: ${REASON_TEXTS[status.reason] ?? status.reason}`, status.action);
   }
   const roleClasses = { leader: "primary", follower: "", learner: "" };
-  return createTable(status.replicas, ({ id }) => id, [
+  const table = createTable(status.replicas.filter(({ is_shard_server }) => !is_shard_server), ({ id }) => id, [
     ["Replica", ({ id, url }) => (url ? createElement("a", { href: url }, `${id} at ${new URL(url).host}`) : id)],
     ["Role", ({ role }) => createElement("strong", { class: roleClasses[role] ?? "error" }, role)],
     ["Condition", ({ condition }) => createElement("span", { class: condition === "healthy" ? "" : "error" }, condition ?? "")],
@@ -126,36 +131,91 @@ async function renderReplicas() {
     ["Lag", ({ lag }) => formatNumber(lag), "number"],
     ["Detail", ({ detail }) => detail, "prose"],
   ]);
+  return [table, ...describeShardServers(status.replicas.filter(({ is_shard_server }) => is_shard_server))];
 }
 
+/** A server that is not serving all its slices has a detail, and comes first. */
+function describeShardServers(servers) {
+  if (servers.length === 0) return [];
+  const faulty = servers.filter(({ detail }) => detail);
+  const summary = `${servers.length - faulty.length} of ${servers.length} shard servers serve all their slices.`;
+  const table = createTable([...faulty, ...servers.filter(({ detail }) => !detail)], ({ id }) => id, [
+    ["Shard server", ({ id }) => id],
+    ["State", ({ role, detail }) =>
+      createElement("strong", { class: detail ? "error" : "" }, role !== "shard" ? role : detail ? "not serving" : "serving")],
+    ["Applied position", ({ applied_position }) => formatNumber(applied_position), "number"],
+    ["Lag", ({ lag }) => formatNumber(lag), "number"],
+    ["Detail", ({ detail }) => detail, "prose"],
+  ]);
+  return [createElement("p", { class: faulty.length > 0 ? "error" : "" }, summary), table];
+}
+
+/** The samples that the latency section has fetched last, because only the leader counts rejections. */
+let leaderActivity = { samples: [], fetchedMs: 0 };
+
 async function renderRate() {
-  const { samples } = await fetchJson("/v1/activity");
+  const hasLeader = Date.now() - leaderActivity.fetchedMs < MAX_AGE_MS;
+  const { samples } = hasLeader ? leaderActivity : await fetchJson("/v1/activity");
   const latest = samples.at(-1)?.commands_per_second ?? null;
   const caption = latest === null ? "Unknown until this replica has caught up" : `Now ${formatNumber(latest)}`;
-  return [createChart(samples, [["commands_per_second", "primary"]]), createElement("p", {}, caption)];
+  if (!hasLeader) {
+    const note = ". Rejections are unknown without the leader's figures.";
+    return [createChart(samples, [["commands_per_second", "primary"]]), createElement("p", {}, caption + note)];
+  }
+  const rejecting = samples.findLast((sample) => sample.rejections_per_second > 0);
+  const rejections = rejecting
+    ? createElement("span", { class: "error" }, `${formatNumber(rejecting.rejections_per_second)} rejected per second at ${formatTime(rejecting.time)}`)
+    : "none rejected";
+  const series = [["commands_per_second", "primary"], ...(rejecting ? [["rejections_per_second", "error"]] : [])];
+  return [createChart(samples, series), createElement("p", {}, `${caption}; `, rejections)];
 }
 
 async function renderLatency() {
-  const { samples } = await fetchJson("/v1/activity");
-  const latest = samples.slice(-MAX_LATENCY_AGE_SAMPLES).findLast((sample) => sample.p99_ack_ms !== null);
-  if (!latest) return createElement("p", {}, "This replica has acknowledged nothing recently; see the leader's page.");
+  const { leader, samples } = await fetchJson("/v1/leader-activity");
+  leaderActivity = { samples, fetchedMs: Date.now() };
+  const latest = samples.findLast((sample) => sample.p99_ack_ms !== null);
+  if (!latest) return createElement("p", {}, `The leader, replica ${leader}, has acknowledged nothing in the last 10 minutes.`);
   const legend = [
     createElement("span", { class: "primary" }, `median ${latest.median_ack_ms}`),
     ", ",
     createElement("span", { class: "secondary" }, `p99 ${latest.p99_ack_ms}`),
-    ` at ${formatTime(latest.time)}`,
+    ` at ${formatTime(latest.time)} on replica ${leader}`,
   ];
   return [createChart(samples, [["median_ack_ms", "primary"], ["p99_ack_ms", "secondary"]]), createElement("p", {}, legend)];
 }
 
+/** Returns each source once, with its newest fill: the longest silent first, and the back office last. */
+function mergeSources(entries) {
+  const sourcesById = new Map();
+  for (const entry of entries) {
+    const earlier = sourcesById.get(entry.source);
+    const newest = earlier && earlier.last_position > entry.last_position ? earlier : entry;
+    const fillCount = entry.fill_count + (earlier?.fillCount ?? 0);
+    sourcesById.set(entry.source, { ...newest, fillCount, lastFillMs: Date.parse(newest.last_fill_time) });
+  }
+  const getRank = ({ source, last_position }) => (source === 0 ? Number.MAX_SAFE_INTEGER : last_position);
+  return [...sourcesById.values()].sort((first, second) => getRank(first) - getRank(second));
+}
+
 async function renderSources() {
-  const { time, sources } = await fetchJson("/v1/sources");
-  return createTable(sources, ({ trade_date, source }) => `${trade_date} ${source}`, [
-    ["Trade date", ({ trade_date }) => trade_date],
+  const body = await fetchJson("/v1/sources");
+  const sources = mergeSources(body.sources);
+  // Relative to the other sources, so that a closed market marks none.
+  const newestMs = sources.reduce((time, { source, lastFillMs }) => (source === 0 ? time : Math.max(time, lastFillMs)), 0);
+  const isSilent = ({ source, lastFillMs }) => source !== 0 && newestMs - lastFillMs > MIN_SILENCE_MS;
+  const prefix = document.getElementById("source-search").value.trim();
+  const matches = sources.filter(({ source }) => String(source).startsWith(prefix));
+  const silentCount = sources.filter(isSilent).length;
+  const extent = matches.length > MAX_SOURCE_COUNT ? ` The first ${MAX_SOURCE_COUNT} of ${formatNumber(matches.length)} follow.` : "";
+  const summary = `${formatNumber(silentCount)} of ${formatNumber(sources.length)} fell silent over ${MIN_SILENCE_MS / 1000} s before the newest fill.`;
+  const table = createTable(matches.slice(0, MAX_SOURCE_COUNT), ({ source }) => source, [
     ["Source", ({ source }) => source || "back office", "number"],
-    ["Fills", ({ fill_count }) => formatNumber(fill_count), "number"],
-    ["Age of last fill", ({ last_fill_time }) => formatAge(Date.parse(time) - Date.parse(last_fill_time)), "number"],
+    ["State", (source) => createElement("strong", { class: "secondary" }, isSilent(source) ? "silent" : "")],
+    ["Age of last fill", ({ lastFillMs }) => formatAge(Date.parse(body.time) - lastFillMs), "number"],
+    ["Its trade date", ({ trade_date }) => trade_date],
+    ["Fills on open dates", ({ fillCount }) => formatNumber(fillCount), "number"],
   ]);
+  return [createElement("p", { class: silentCount > 0 ? "secondary" : "" }, summary + extent), table];
 }
 
 async function renderCuts() {
@@ -167,18 +227,20 @@ async function renderCuts() {
   return createTable(cuts, ({ position }) => position, [
     ["Position", ({ position }) => position, "number"],
     ["Time", ({ time, pinned }) => formatDateTime(time) + (pinned ? " (end of day)" : "")],
-    ["Request ID", ({ request_id }) => request_id],
+    ["Request ID", ({ request_id }) => request_id, "identifier"],
     ["Rows", ({ row_count }) => formatNumber(row_count), "number"],
-    ["Marks", ({ marks_version }) => marks_version],
-    ["Checksum", ({ checksum }) => (checksum ? createChecksum(checksum) : "pending")],
+    ["Marks", ({ marks_version }) => marks_version, "identifier"],
+    ["Checksum", ({ checksum }) => (checksum ? createChecksum(checksum) : "pending"), "checksum"],
   ]);
 }
 
 async function renderPositions() {
   const key = getAccountKey();
   if (!key) return [];
-  const account = await fetchJson(`/v1/account?account=${encodeURIComponent(key)}`, [400, 404]);
-  if (key !== getAccountKey()) return renderPositions();
+  const { hash } = location;
+  const offset = Number(getFragmentValue("offset") ?? 0);
+  const account = await fetchJson(`/v1/account?account=${encodeURIComponent(key)}&offset=${offset}`, [400, 404]);
+  if (hash !== location.hash) return renderPositions();
   if (account.error) return createElement("p", { class: "error" }, `Not shown: ${account.message}`);
   const { account_name, account_id, desk, position, row_count, rows } = account;
   const subject = `${account_name} (ID ${account_id}${desk && `, desk ${desk}`}) at log position ${position}`;
@@ -190,8 +252,13 @@ async function renderPositions() {
     ["Currency", ({ currency }) => currency ?? ""],
     ["Instrument ID", ({ instrument_id }) => instrument_id, "number"],
   ]);
-  const extent = rows.length < row_count ? `: the first ${rows.length} of ${row_count} rows` : "";
-  return [createElement("p", {}, subject + extent), table];
+  const extent = rows.length < row_count ? `: rows ${offset + 1} to ${offset + rows.length} of ${row_count}` : "";
+  const createLink = (rel, text, target) => [" ", createElement("a", { rel, href: `#${encodeURIComponent(key)}&offset=${target}` }, text)];
+  const links = [
+    ...(offset > 0 ? createLink("prev", "Previous", Math.max(0, offset - ROWS_PER_PAGE)) : []),
+    ...(offset + rows.length < row_count ? createLink("next", "Next", offset + ROWS_PER_PAGE) : []),
+  ];
+  return [createElement("p", {}, subject + extent, links), table];
 }
 
 /** Changes only the nodes that differ, so that a selection, the focus and a click in progress survive a refresh. */
@@ -222,14 +289,15 @@ class Section {
   #updatedMs = Date.now();
   #errorText = "";
 
-  constructor(id, render) {
+  constructor(id, render, maxAgeMs = MAX_AGE_MS) {
+    this.maxAgeMs = maxAgeMs;
     this.element = document.getElementById(id);
     this.render = render;
     this.#refreshPeriodically();
   }
 
   isStale() {
-    return this.#errorText !== "" || Date.now() - this.#updatedMs > MAX_AGE_MS;
+    return this.#errorText !== "" || Date.now() - this.#updatedMs > this.maxAgeMs;
   }
 
   showAge() {
@@ -259,23 +327,34 @@ class Section {
   }
 }
 
-const replicas = new Section("replicas", renderReplicas);
+const replicas = new Section("replicas", renderReplicas, MAX_RELAYED_AGE_MS);
+const sources = new Section("sources", renderSources);
 const positions = new Section("positions", renderPositions);
 const sections = [
   replicas,
   positions,
   new Section("rate", renderRate),
-  new Section("latency", renderLatency),
-  new Section("sources", renderSources),
+  new Section("latency", renderLatency, MAX_RELAYED_AGE_MS),
+  sources,
   new Section("cuts", renderCuts),
 ];
 
+// This replica's own answer shows sooner that it has stopped than the status, which waits for paused peers.
+let healthyMs = Date.now();
+async function checkHealthPeriodically() {
+  if (!document.hidden) await fetchJson("/health").then(() => (healthyMs = Date.now()), () => {});
+  setTimeout(checkHealthPeriodically, REFRESH_INTERVAL_MS);
+}
+checkHealthPeriodically();
+
 setInterval(() => {
   sections.forEach((section) => section.showAge());
-  if (replicas.isStale()) {
+  if (replicas.isStale() || Date.now() - healthyMs > MAX_AGE_MS) {
     showHeadline("secondary", "Unknown whether fills are accepted", "This replica gives no status. Open another one's page.");
   }
 }, AGE_CHECK_INTERVAL_MS);
+
+document.getElementById("source-search").addEventListener("input", () => sources.refresh());
 
 const accountInput = document.getElementById("account");
 accountInput.value = getAccountKey();

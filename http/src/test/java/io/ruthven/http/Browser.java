@@ -33,10 +33,10 @@ public final class Browser implements AutoCloseable {
         this.home = home;
     }
 
-    /** Starts the browser with the administrator's credential, on the status page of replica 1. */
-    void openStatusPage(ClusterConfig config) throws Exception {
+    /** Starts the browser with the administrator's credential, on the status page of a replica. */
+    void openStatusPage(ClusterConfig config, int replicaId) throws Exception {
         CredentialsDirectory files = config.getCredentialsDirectory();
-        String url = StatusEndpoints.formatUrl(config, 1);
+        String url = StatusEndpoints.formatUrl(config, replicaId);
         if (config.isTls()) {
             importCertificates(files);
         } else {
@@ -77,6 +77,12 @@ public final class Browser implements AutoCloseable {
     public void submitText(String selector, String text) throws Exception {
         sendCommand(findElement(selector) + "/clear", Map.of());
         sendCommand(findElement(selector) + "/value", Map.of("text", text + "\n"));
+    }
+
+    void resizeScreen(int widthPixels) throws Exception {
+        Map<String, Object> metrics =
+                Map.of("width", widthPixels, "height", 900, "deviceScaleFactor", 1, "mobile", false);
+        sendCommand("/goog/cdp/execute", Map.of("cmd", "Emulation.setDeviceMetricsOverride", "params", metrics));
     }
 
     String readClipboard() throws Exception {

@@ -25,6 +25,9 @@ public enum Feature {
 
     /** The leader may log the plan of a corporate action or a reversal, and no limit on rows or on a scan rejects one. */
     STAGED_PLANS(4),
+    /** Every replica answers the request for its activity, so that each status page can show the leader's. */
+    LEADER_ACTIVITY(4),
+
     /** Accounts and instruments have named attributes. */
     ATTRIBUTES(4);
 

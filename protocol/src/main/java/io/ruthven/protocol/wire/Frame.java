@@ -105,6 +105,7 @@ public record Frame(long requestId, Message message) {
                 in -> new Request.TakeOver(in.readUuid(), in.readList(ByteReader::readUnsignedByte), in.readBoolean())),
         new Type(71, ReplicaStatus.class, ReplicaStatus::decode),
         new Type(21, Request.GetIntakeStatus.class, in -> new Request.GetIntakeStatus()),
+        new Type(85, Request.GetActivity.class, in -> new Request.GetActivity()),
         new Type(72, IntakeStatus.class, IntakeStatus::decode),
     };
 

@@ -92,6 +92,9 @@ public sealed interface Request extends Message {
     /** Answered by {@link IntakeStatus}. Only the replicas that support state machine version 3 know it. */
     record GetIntakeStatus() implements Request {}
 
+    /** Answered by {@link Response.Data} with the replica's recent rates and latencies. Needs state machine version 4. */
+    record GetActivity() implements Request {}
+
     /** Keeps a quiet connection open; answered by {@link Response.Done}, without waking the sequencer. */
     record Ping() implements Request {
         @Override

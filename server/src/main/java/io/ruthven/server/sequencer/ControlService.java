@@ -10,6 +10,7 @@ import io.ruthven.protocol.wire.Response;
 import io.ruthven.server.sequencer.admission.InternalCommandProposer;
 import io.ruthven.server.sequencer.admission.ResendTracker;
 import io.ruthven.server.sequencer.apply.Applier;
+import io.ruthven.server.sequencer.context.ReplicaListener;
 import io.ruthven.server.store.StateStore;
 import io.ruthven.state.catalog.SourceCatalog;
 import java.time.LocalDate;
@@ -24,10 +25,14 @@ record ControlService(
         Applier applier,
         ResendTracker resendTracker,
         InternalCommandProposer internalCommands,
-        StateStore store) {
+        StateStore store,
+        ReplicaListener listener) {
     Response answerRequest(Request request) {
         if (request instanceof Request.GetIntakeStatus) {
             return getIntakeStatus();
+        }
+        if (request instanceof Request.GetActivity) {
+            return new Response.Data(listener.getEncodedActivity());
         }
         if (request instanceof Request.TakeOver takeOver) {
             return raft.answerTakeover(takeOver, applier);

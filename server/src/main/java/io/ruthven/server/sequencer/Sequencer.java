@@ -168,7 +168,8 @@ public final class Sequencer {
                 new HistoryService(platform, environment.loop()),
                 new RowScanner(environment.replicaId(), cuts.getSections(), throttle, queryWorkers, clock));
 
-        control = new ControlService(raft, applier, proposals.getResends(), internalCommands, store);
+        control = new ControlService(
+                raft, applier, proposals.getResends(), internalCommands, store, environment.listener());
         feed = new LogFeed(
                 environment.toLearnerEnvironment(),
                 raft,

@@ -27,6 +27,7 @@ public final class AccessRules {
         if (role == Role.ADMINISTRATOR
                 || request instanceof Request.Submit
                 || request instanceof Request.GetStatus
+                || request instanceof Request.GetActivity
                 || request instanceof Request.GetServedCopies) {
             return true;
         }

@@ -15,7 +15,9 @@ final class ControlAudit {
 
     /** Returns a responder that first logs {@code request} and its outcome, unless it only reads the status. */
     static Responder wrapResponder(Principal principal, Request request, Responder responder) {
-        if (request instanceof Request.GetStatus || request instanceof Request.GetIntakeStatus) {
+        if (request instanceof Request.GetStatus
+                || request instanceof Request.GetIntakeStatus
+                || request instanceof Request.GetActivity) {
             return responder;
         }
         return (response, onCopied) -> {

@@ -25,6 +25,11 @@ public interface ReplicaListener {
     /** {@code latencyNs} runs from the arrival at this leader until the last result is decided. */
     default void onSubmissionAnswered(int commandCount, long latencyNs) {}
 
+    /** Returns the answer to {@code GetActivity}, which is empty if this listener measures nothing. */
+    default byte[] getEncodedActivity() {
+        return new byte[0];
+    }
+
     /** A sealed file is missing, unreadable or corrupt, and awaits repair. Called on the thread that finds it. */
     default void onFileDamaged(String name) {}
 }
