@@ -1,15 +1,14 @@
 package io.ruthven.export;
 
-import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Attributes;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.cut.AccountCursor;
 import io.ruthven.protocol.cut.AccountEntry;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.IdIndex;
 import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.cut.RowSelection;
-import java.util.Iterator;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -48,22 +47,23 @@ final class CutRows extends RowSource {
     private final class BlockReader {
         private final ObjIntConsumer<RowBatch> chunkDecoder = cut.openChunkDecoder();
         private final RowBatch chunk = new RowBatch();
-        private final @Nullable Iterator<AccountEntry> accounts;
+        private final @Nullable AccountCursor accounts;
         private int nextChunkIndex;
         private int row;
         private AccountEntry account = PLACEHOLDER;
         private int accountId;
-        private int accountIndex = -1;
         private boolean includesAccount = true;
 
         BlockReader(boolean readsAccounts) {
-            accounts = readsAccounts ? cut.streamAccountEntries().iterator() : null;
+            accounts = readsAccounts ? new AccountCursor(cut) : null;
         }
 
         void readBlock(RowBlock block, int maxRowCount) {
             for (; block.rows().getRowCount() < maxRowCount && hasRow(); row++) {
                 if (accounts != null && chunk.getAccountId(row) != accountId) {
-                    seekAccount(accounts, chunk.getAccountId(row));
+                    accountId = chunk.getAccountId(row);
+                    includesAccount = selection.includesAccount(accounts.seekAccount(accountId));
+                    account = accounts.getEntry();
                 }
                 if (includesAccount
                         && (instrumentIndexes == null
@@ -85,18 +85,6 @@ final class CutRows extends RowSource {
                 row = 0;
             }
             return row < chunk.getRowCount();
-        }
-
-        private void seekAccount(Iterator<AccountEntry> entries, int expectedId) {
-            while (accountId < expectedId && entries.hasNext()) {
-                account = entries.next();
-                accountId = account.getId();
-                accountIndex++;
-            }
-            if (accountId != expectedId) {
-                throw new MalformedDataException("the cut has a row of the undefined account " + expectedId);
-            }
-            includesAccount = selection.includesAccount(accountIndex);
         }
     }
 }

@@ -14,10 +14,10 @@ import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.RequestFailedException;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +49,7 @@ public final class PositionsCommand extends ClientCommand {
     private long minPosition;
 
     @Override
-    protected ExitStatus runWithClient(RuthvenClient client) {
+    protected ExitStatus runWithClient(RuthvenClient client) throws IOException {
         if (minPosition < 0) {
             throw new UsageException("--min-position must not be negative, but is " + minPosition);
         }
@@ -81,15 +81,13 @@ public final class PositionsCommand extends ClientCommand {
         return ExitStatus.SUCCESS;
     }
 
-    private void printSelectedRows(RuthvenClient client, int instrumentId) {
+    private void printSelectedRows(RuthvenClient client, int instrumentId) throws IOException {
         int accountId = account == null ? 0 : ClusterReferences.resolveAccount(client, account);
         List<String> allConditions = new ArrayList<>(conditions);
         if (!desk.isEmpty()) {
             allConditions.add("desk=" + desk);
         }
-        try (Cut cut = client.getCutClient()
-                .createCut("positions-" + UUID.randomUUID(), "")
-                .join()) {
+        try (Cut cut = SelectedPositions.createCut(client)) {
             if (cut.getPosition() < minPosition) {
                 throw new CommandFailedException(
                         "the log ends at position " + cut.getPosition() + ", before --min-position " + minPosition);

@@ -34,12 +34,14 @@ final class Ledger implements AutoCloseable {
     private final Path directory;
 
     Ledger(Path directory, int replicaCount) throws IOException {
+        this(directory, LocalClusterSettings.DEFAULT.withReplicaCount(replicaCount));
+    }
+
+    Ledger(Path directory, LocalClusterSettings topology) throws IOException {
         this.directory = directory;
         cluster = ClusterFixture.start(
                 directory,
-                LocalClusterSettings.DEFAULT
-                        .withReplicaCount(replicaCount)
-                        .withServerSetting("threading", "blocking")
+                topology.withServerSetting("threading", "blocking")
                         .withJvmOptions("-Xms512m", "-Xmx512m", "-Xmn128m", "-XX:TieredStopAtLevel=1"));
         cluster.loadCsv("accounts", "account_id,name\n1,one\n2,two\n3,three\n4,four\n")
                 .assertExitStatus(0);

@@ -2,7 +2,6 @@ package io.ruthven.kafka.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ruthven.cli.local.LocalCluster;
 import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.kafka.Topic;
 import java.io.IOException;
@@ -162,13 +161,21 @@ class PublishTest {
     }
 
     @Test
-    void shardedClusterIsRefusedByName() throws IOException {
-        try (LocalCluster sharded =
-                LocalCluster.create(directory.resolve("sharded"), LocalClusterSettings.DEFAULT.withShardCount(3))) {
-            assertThat(ledger.publishToEnd("unused", "--config", sharded.getConfigFile())
-                            .assertExitStatus(1)
-                            .err())
-                    .contains("kafka publish is not supported by a sharded cluster");
+    void consumesToAndPublishesFromAShardedCluster() throws IOException {
+        try (Ledger sharded = new Ledger(
+                Files.createDirectory(directory.resolve("sharded")),
+                LocalClusterSettings.DEFAULT
+                        .withReplicaCount(1)
+                        .withShardCount(3)
+                        .withSliceCount(4))) {
+            String fillTopic = sharded.createFillTopic(1);
+            broker.sendValues(fillTopic, 0, Ledger.formatFills("a", 20));
+            sharded.consumeToEnd(fillTopic).assertExitStatus(0);
+            String topic = broker.createTopic(2);
+
+            sharded.publishToEnd(topic).assertExitStatus(0);
+
+            assertThat(sharded.assertPublishedRows(topic)).hasSize(20);
         }
     }
 

@@ -8,7 +8,6 @@ import io.ruthven.kafka.KafkaSettings;
 import io.ruthven.kafka.Progress;
 import io.ruthven.kafka.Topic;
 import io.ruthven.protocol.history.HistoryFilter;
-import io.ruthven.protocol.slice.SliceMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -47,11 +46,6 @@ public final class BookingPublisher extends Connector {
 
     @Override
     protected void runSession(RuthvenClient client) {
-        if (!client.getConfig().getShards().isEmpty()
-                || !client.getSliceMap().join().value().equals(SliceMap.UNSHARDED)) {
-            throw new ConnectorException(
-                    "kafka publish is not supported by a sharded cluster, which has no change stream");
-        }
         try (Topic topic = new Topic(getSettings(), options.topic());
                 TransactionWriter writer = new TransactionWriter(getSettings(), options)) {
             if (options.lastPosition() == PublishOptions.UNBOUNDED) {

@@ -3,6 +3,7 @@ package io.ruthven.risk.compare;
 import io.ruthven.export.Valuation;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.cut.AccountCursor;
 import io.ruthven.protocol.cut.AccountEntry;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.RowCursor;
@@ -10,7 +11,6 @@ import io.ruthven.risk.compare.BrokerStatement.Line;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,16 +53,6 @@ public record Reconciliation(long matchedCount, List<Break> breaks) {
 
     /** {@code accounts} has only those of the statement and of the breaks. */
     private record Names(Map<Integer, String> accounts, Map<Integer, String> symbols) {
-        /** {@code entries} ascend, and have not passed {@code accountId} unless it has been added. */
-        void addAccount(int accountId, Iterator<AccountEntry> entries) {
-            while (!accounts.containsKey(accountId) && entries.hasNext()) {
-                Account account = entries.next().account();
-                if (account.id() == accountId) {
-                    accounts.put(accountId, account.name());
-                }
-            }
-        }
-
         boolean definesBoth(Line line) {
             return accounts.containsKey(line.accountId()) && symbols.containsKey(line.instrumentId());
         }
@@ -105,7 +95,7 @@ public record Reconciliation(long matchedCount, List<Break> breaks) {
                         .filter(account -> listedAccounts.contains(account.id()))
                         .collect(Collectors.toMap(Account::id, Account::name)),
                 instruments.getInstruments().stream().collect(Collectors.toMap(Instrument::id, Instrument::symbol)));
-        Iterator<AccountEntry> accounts = cut.streamAccountEntries().iterator();
+        AccountCursor accounts = new AccountCursor(cut);
         Map<Long, Line> brokerPositions = statement.lines().stream()
                 .filter(names::definesBoth)
                 .collect(Collectors.toMap(Line::getKey, line -> line, Reconciliation::addLines, TreeMap::new));
@@ -127,7 +117,9 @@ public record Reconciliation(long matchedCount, List<Break> breaks) {
             if (line.quantity().compareTo(quantity) == 0 && matchesCash(line, cash)) {
                 matchedCount += Math.abs(quantity.signum());
             } else {
-                names.addAccount(rows.getAccountId(), accounts);
+                accounts.seekAccount(rows.getAccountId());
+                names.accounts.put(
+                        rows.getAccountId(), accounts.getEntry().account().name());
                 breaks.add(names.createBreak(line, quantity, cash));
             }
         }
