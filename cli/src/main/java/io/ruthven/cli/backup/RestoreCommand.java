@@ -127,20 +127,13 @@ public final class RestoreCommand extends BaseCommand {
                             Objects.requireNonNull(replicaId),
                             root,
                             manifest.summary().sliceCount());
-            if ((LocalCluster.existsIn(root)
-                            && !LocalCluster.open(root)
-                                    .getReplicaIds()
-                                    .equals(List.copyOf(plan.directories().keySet())))
-                    || (LocalCluster.existsIn(root)
-                            && !LocalCluster.open(root)
-                                    .getShardIds()
-                                    .equals(List.copyOf(plan.slicesByShardId().keySet())))
-                    || plan.directories().values().stream().anyMatch(RestoreCommand::hasLogEntries)) {
+            SliceBackup slices =
+                    retained == null ? null : new SliceBackup(source, retained, workers, this::printMessage);
+            if (hasOtherLocalCluster(root, plan)
+                    || plan.directories().values().stream().anyMatch(directory -> hasRunServer(directory, slices))) {
                 requireEmpty(root);
             }
             clusterId = resolveClusterId(manifest, plan);
-            SliceBackup slices =
-                    retained == null ? null : new SliceBackup(source, retained, workers, this::printMessage);
             if (slices != null) {
                 verifySlices(workingDirectory, isFirst ? slices : slices.selectSlices(plan.listSlices()));
             }
@@ -266,11 +259,25 @@ public final class RestoreCommand extends BaseCommand {
         return null;
     }
 
-    /** Returns whether a replica has run on the result of an interrupted restore. */
-    private static boolean hasLogEntries(Path dataDirectory) {
+    private static boolean hasOtherLocalCluster(Path root, RestorePlan plan) throws IOException {
+        if (!LocalCluster.existsIn(root)) {
+            return false;
+        }
+        LocalCluster existing = LocalCluster.open(root);
+        return !existing.getReplicaIds().equals(List.copyOf(plan.directories().keySet()))
+                || !existing.getShardIds()
+                        .equals(List.copyOf(plan.slicesByShardId().keySet()));
+    }
+
+    /** Returns whether a voter or a shard server has added data to the result of an interrupted restore. */
+    private static boolean hasRunServer(Path dataDirectory, @Nullable SliceBackup slices) {
         try (DataDirectory directory = DiskDirectory.openReadOnly(dataDirectory)) {
             LogReader log = new LogReader(directory);
-            return log.getLastIndex() > log.getBaseIndex();
+            return log.getLastIndex() > log.getBaseIndex()
+                    || (directory.hasFile(SealedFileNames.SHARD_IDENTITY)
+                            && SliceFileName.listNames(directory).stream()
+                                    .anyMatch(name ->
+                                            slices == null || !slices.files().containsKey(name)));
         }
     }
 

@@ -12,6 +12,7 @@ import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.cut.CutRoot;
+import io.ruthven.shard.file.SliceFileName;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -179,6 +180,21 @@ class ShardedBackupTest {
                         .err())
                 .contains("lists no shard servers");
         assertThat(directory.resolve("server-3")).doesNotExist();
+    }
+
+    @Test
+    void interruptedRestoreOfAShardServerIsRepeatedUnlessItHasLaterFiles() throws IOException {
+        Path config =
+                LocalCluster.create(directory.resolve("cluster"), SETTINGS).getConfigFile();
+        Path marker = directory.resolve("server-2/restore.pending");
+        restoreServer(config, 2, "--json").assertExitStatus(0);
+        Files.createDirectory(marker);
+        restoreServer(config, 2, "--json").assertExitStatus(0);
+
+        Files.createDirectory(marker);
+        Path laterFile = Files.createFile(directory.resolve("server-2/" + new SliceFileName(1_000_000, 9, 0)));
+        assertThat(restoreServer(config, 2, "--json").assertExitStatus(2).err()).contains("never replaces data");
+        assertThat(laterFile).exists();
     }
 
     @ParameterizedTest
