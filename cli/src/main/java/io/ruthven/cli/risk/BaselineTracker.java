@@ -1,5 +1,8 @@
 package io.ruthven.cli.risk;
 
+import io.ruthven.protocol.slice.SliceRange;
+import io.ruthven.protocol.slice.Slices;
+import java.util.function.IntPredicate;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.eod.DateLocator;
 import io.ruthven.eod.JobContext;
@@ -49,6 +52,9 @@ final class BaselineTracker {
 
     private final LocalDate tradeDate;
 
+    /** Selects the accounts of the view's slices, so that a worker keeps no other's opening positions. */
+    private final IntPredicate isOwnAccountId;
+
     /**
      * {@code view} is the trade-date view of the end of day of {@code tradeDate}.
      *
@@ -56,6 +62,9 @@ final class BaselineTracker {
      */
     BaselineTracker(Cut view, LocalDate tradeDate, String currency, List<LocalDate> finalDates) {
         this.tradeDate = tradeDate;
+        SliceRange slices = view.getSlices();
+        int sliceCount = view.getSliceCount();
+        isOwnAccountId = accountId -> slices.containsSlice(Slices.getSlice(accountId, sliceCount));
         profits = new EndOfDayProfits(view, tradeDate, currency);
         firstUnscannedDate = view.decodeSources().stream()
                 .map(SourceStatistics::tradeDate)
@@ -218,7 +227,7 @@ final class BaselineTracker {
     }
 
     /** Returns the opening positions and reversals that {@code filter} selects, without the changes that later splits and expiries add to them. */
-    private static List<HistoryEntry> readCandidates(
+    private List<HistoryEntry> readCandidates(
             JobContext context, HistoryFilter filter, long firstPosition, long lastPosition) {
         List<HistoryEntry> candidates = new ArrayList<>();
         context.openHistory()
@@ -230,6 +239,7 @@ final class BaselineTracker {
                                 .filter(entry -> !entry.continuation())
                                 .filter(entry -> entry.command() instanceof OpeningPosition
                                         || entry.command() instanceof Reversal)
+                                .filter(entry -> entry.changes().stream().anyMatch(change -> isOwnAccountId.test(change.accountId())))
                                 .toList(),
                         candidates::addAll);
         return candidates;

@@ -60,6 +60,8 @@ class SlicedRiskTest {
         loadFills("2024-01-31");
         cluster.runJson("eod", "--trade-date=2024-01-31", "--output-directory", directory.resolve("eod"));
         loadFills("2024-02-01");
+        // Each account gets an opening position in the instrument that it does not trade.
+        loadCsv("positions", formatRows("account_id,instrument_id,quantity,cash", id -> id + "," + (2 - id % 2) + ",3,-7"), "--trade-date=2024-02-01");
         prices = cluster.writeCsv(
                 "prices", "date,ACME,OIL\n2024-01-29,52,76.8\n2024-01-30,49,77.8\n2024-01-31,50,75.85\n");
     }
@@ -96,7 +98,7 @@ class SlicedRiskTest {
         JsonNode combined = CommandResult.runJson("risk", "combine", "--json", vectors);
         assertThat(selectCommonFields(combined)).isEqualTo(selectCommonFields(whole));
         assertThat(combined.at("/firm/profit_since_eod").isString()).isTrue();
-        assertThat(combined.get("row_count").asInt()).isEqualTo(ACCOUNT_COUNT);
+        assertThat(combined.get("row_count").asInt()).isEqualTo(2 * ACCOUNT_COUNT);
         assertThat(runCommand("risk", "combine", vectors).out()).contains("desks by value at risk");
         List<String> accounts = readAccounts(directory.resolve("whole.csv"));
         assertThat(readAccounts(directory.resolve("a.csv"), directory.resolve("b.csv")))
@@ -170,7 +172,7 @@ class SlicedRiskTest {
                         .readTree(output.resolve("latest"))
                         .get("row_count")
                         .asInt())
-                .isEqualTo(ACCOUNT_COUNT);
+                .isEqualTo(2 * ACCOUNT_COUNT);
     }
 
     private static SliceWatcher createWatcher(RuthvenClient client, String text, Path output) throws IOException {

@@ -1,4 +1,4 @@
-/** The file in which a worker passes the risk of its slices to a reducer, and the reducer. See docs/risk-by-slice.md. */
+/** The file in which a worker passes the risk of its slices to a reducer, and the reducer. See docs/risk.md. */
 @NullMarked
 package io.ruthven.risk.partial;
 
