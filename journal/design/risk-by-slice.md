@@ -32,7 +32,6 @@ all 32 of the largest accounts, up to a million rows. The limit is the product a
 | --- | --- | --- | --- | --- | --- |
 | First version | 1,651; 1,687; 1,427 | 11,100; 11,350; 9,780 | 2,171; 1,910; 1,979 | 444; 428; 434 | 548; 578; 551 |
 | With the two changes below | 1,512; 1,286; 1,405 | 10,290; 8,560; 9,120 | 1,886; 1,721; 1,828 | 360; 436; 427 | 499; 682; 595 |
-FINAL_ROW
 
 The two changes were timed together. Their shares are from profiles on a busy machine:
 
@@ -44,8 +43,6 @@ The two changes were timed together. Their shares are from profiles on a busy ma
 **A wrong guess:** that seeding would cut the selection to a quarter. It removed the mispredicted branches, but added dependent cache misses.
 The product is now 45% of the pass. The wall time exceeded an eighth of the CPU time by 0.25 s, the time of the largest account on one thread, so the product of a long account is now summed in parallel segments.
 The report has a pool of its own, because the common pool also applies the live books' changes.
-
-CLUSTER_SECTION
 
 ## The brief's size
 

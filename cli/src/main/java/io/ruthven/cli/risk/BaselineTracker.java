@@ -1,8 +1,5 @@
 package io.ruthven.cli.risk;
 
-import io.ruthven.protocol.slice.SliceRange;
-import io.ruthven.protocol.slice.Slices;
-import java.util.function.IntPredicate;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.eod.DateLocator;
 import io.ruthven.eod.JobContext;
@@ -17,6 +14,8 @@ import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.history.HistoryFilter;
 import io.ruthven.protocol.history.RowChange;
+import io.ruthven.protocol.slice.SliceRange;
+import io.ruthven.protocol.slice.Slices;
 import io.ruthven.risk.report.EndOfDayProfits;
 import io.ruthven.risk.scenario.MissingDataException;
 import io.ruthven.risk.scenario.SplitHistory;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -239,7 +239,8 @@ final class BaselineTracker {
                                 .filter(entry -> !entry.continuation())
                                 .filter(entry -> entry.command() instanceof OpeningPosition
                                         || entry.command() instanceof Reversal)
-                                .filter(entry -> entry.changes().stream().anyMatch(change -> isOwnAccountId.test(change.accountId())))
+                                .filter(entry -> entry.changes().stream()
+                                        .anyMatch(change -> isOwnAccountId.test(change.accountId())))
                                 .toList(),
                         candidates::addAll);
         return candidates;

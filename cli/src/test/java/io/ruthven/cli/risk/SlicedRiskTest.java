@@ -61,7 +61,10 @@ class SlicedRiskTest {
         cluster.runJson("eod", "--trade-date=2024-01-31", "--output-directory", directory.resolve("eod"));
         loadFills("2024-02-01");
         // Each account gets an opening position in the instrument that it does not trade.
-        loadCsv("positions", formatRows("account_id,instrument_id,quantity,cash", id -> id + "," + (2 - id % 2) + ",3,-7"), "--trade-date=2024-02-01");
+        loadCsv(
+                "positions",
+                formatRows("account_id,instrument_id,quantity,cash", id -> id + "," + (2 - id % 2) + ",3,-7"),
+                "--trade-date=2024-02-01");
         prices = cluster.writeCsv(
                 "prices", "date,ACME,OIL\n2024-01-29,52,76.8\n2024-01-30,49,77.8\n2024-01-31,50,75.85\n");
     }
