@@ -57,12 +57,13 @@ public final class ScanBenchmark {
         LimitTracker last = tracker;
         measureCpu("fills", 250_000, () -> {
             int[] accountIndexes = new int[32];
+            int[] instrumentIndexes = new int[accountIndexes.length];
             for (int index = 0; index < 250_000; index += accountIndexes.length) {
                 List<RowChange> changes = IntStream.range(0, accountIndexes.length)
                         .mapToObj(unused -> createChange(RANDOM.nextInt(accountCount) + 1, RANDOM.nextInt(100) + 1))
                         .toList();
-                book.prefetchChanges(changes, accountIndexes);
-                last.prefetchCells(accountIndexes, accountIndexes.length);
+                book.prefetchChanges(changes, accountIndexes, instrumentIndexes);
+                last.prefetchCells(accountIndexes, instrumentIndexes, accountIndexes.length);
                 for (RowChange change : changes) {
                     book.applyChange(change, last);
                     last.checkLimits(index);

@@ -61,6 +61,7 @@ public final class BookFollower {
     private final DailyBaseline baseline;
     private final List<RowChange> prefetchedChanges = new ArrayList<>();
     private final int[] prefetchedAccounts = new int[PREFETCH_EVENT_COUNT];
+    private final int[] prefetchedInstruments = new int[PREFETCH_EVENT_COUNT];
     private LimitTracker limits;
     private long position;
 
@@ -153,8 +154,8 @@ public final class BookFollower {
                 prefetchedChanges.add(event.changes().get(0));
             }
         }
-        book.prefetchChanges(prefetchedChanges, prefetchedAccounts);
-        limits.prefetchCells(prefetchedAccounts, prefetchedChanges.size());
+        book.prefetchChanges(prefetchedChanges, prefetchedAccounts, prefetchedInstruments);
+        limits.prefetchCells(prefetchedAccounts, prefetchedInstruments, prefetchedChanges.size());
     }
 
     void applyEvent(ChangeEvent event) throws InterruptedException {

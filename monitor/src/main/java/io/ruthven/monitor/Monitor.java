@@ -2,6 +2,7 @@ package io.ruthven.monitor;
 
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.changes.ChangeEvent;
+import io.ruthven.monitor.book.GroupScan;
 import io.ruthven.monitor.limit.LimitReading;
 import io.ruthven.monitor.limit.LimitsFile;
 import io.ruthven.protocol.wire.ErrorCode;
@@ -42,7 +43,11 @@ public final class Monitor implements AutoCloseable {
     private final Consumer<String> log;
     private final EventLog events = new EventLog();
     private final ProfitHistory history = new ProfitHistory();
-    private final TaskQueue tasks = new TaskQueue();
+    private final TaskQueue shortTasks = new TaskQueue(Duration.ofMillis(250));
+
+    /** The pause after a scan of a large book lasts seconds, so it must not delay other reads. */
+    private final TaskQueue scans = new TaskQueue(Duration.ofSeconds(4));
+
     private final @Nullable LimitsWatcher watcher;
     private final CompletableFuture<Void> started = new CompletableFuture<>();
     private final List<Thread> threads = new CopyOnWriteArrayList<>();
@@ -126,6 +131,7 @@ public final class Monitor implements AutoCloseable {
      * @throws RequestFailedException if the book is not available in time
      */
     public <T> Answer<T> readBook(Object key, Function<BookFollower, T> task) throws InterruptedException {
+        TaskQueue tasks = key instanceof GroupScan.Request ? scans : shortTasks;
         CompletableFuture<Answer<T>> result = tasks.addTask(
                 key, follower -> new Answer<>(task.apply(follower), publishSummary(follower), currentAtNs));
         try {
@@ -241,7 +247,8 @@ public final class Monitor implements AutoCloseable {
             loadFailure = null;
             started.complete(null);
         }
-        tasks.runTasks(follower);
+        shortTasks.runTasks(follower);
+        scans.runTasks(follower);
     }
 
     private BookSummary publishSummary(BookFollower follower) {

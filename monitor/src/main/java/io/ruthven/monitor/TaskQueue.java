@@ -1,14 +1,15 @@
 package io.ruthven.monitor;
 
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Passes other threads' reads to the thread that owns the book. They get a quarter of its time, so limits come first. */
+/** Passes other threads' reads to the thread that owns the book. They get a tenth of its time, so limits come first. */
 final class TaskQueue {
-    private static final int IDLE_TIME_FACTOR = 3;
+    private static final int IDLE_TIME_FACTOR = 9;
 
     /** Short tasks run in a row until they have taken this long. */
     private static final long MIN_TURN_NS = 2_000_000;
@@ -16,7 +17,12 @@ final class TaskQueue {
     private record Task(Function<BookFollower, ?> reader, CompletableFuture<Object> result) {}
 
     private final Map<Object, Task> tasksByKey = new LinkedHashMap<>();
+    private final long maxPauseNs;
     private long nextTurnNs = System.nanoTime();
+
+    TaskQueue(Duration maxPause) {
+        maxPauseNs = maxPause.toNanos();
+    }
 
     /** Tasks with equal keys that wait at the same time run once. */
     @SuppressWarnings("unchecked")
@@ -46,7 +52,7 @@ final class TaskQueue {
             }
         }
         long endNs = System.nanoTime();
-        nextTurnNs = endNs + IDLE_TIME_FACTOR * (endNs - startNs);
+        nextTurnNs = endNs + Math.min(maxPauseNs, IDLE_TIME_FACTOR * (endNs - startNs));
     }
 
     private synchronized @Nullable Task pollTask() {

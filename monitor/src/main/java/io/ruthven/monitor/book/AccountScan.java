@@ -27,7 +27,12 @@ public final class AccountScan {
     public interface Worker {
         void visitAccount(int accountIndex, AccountRows account);
 
-        /** Loads what {@link #visitAccount} will read about an account, and returns a value that depends on it. */
+        /** Returns false for an account whose rows need not be loaded. */
+        default boolean selectsAccount(int accountIndex) {
+            return true;
+        }
+
+        /** Loads what {@link #selectsAccount} and {@link #visitAccount} will read about an account, and returns a value that depends on it. */
         default long prefetchAccount(int accountIndex) {
             return 0;
         }
@@ -74,6 +79,7 @@ public final class AccountScan {
                 for (int slot = 0; slot < count; slot++) {
                     indexes[slot] = offset + slot < order.length ? order[offset + slot] : offset + slot;
                 }
+                count = selectAccounts(worker, indexes, count);
                 Prefetch.keepLoads(prefetchBlock(worker, indexes, count));
                 for (int slot = 0; slot < count; slot++) {
                     worker.visitAccount(indexes[slot], accounts.get(indexes[slot]));
@@ -83,13 +89,24 @@ public final class AccountScan {
         return worker;
     }
 
+    private static int selectAccounts(Worker worker, int[] indexes, int count) {
+        long sum = 0;
+        for (int slot = 0; slot < count; slot++) {
+            sum += worker.prefetchAccount(indexes[slot]);
+        }
+        Prefetch.keepLoads(sum);
+        int selectedCount = 0;
+        for (int slot = 0; slot < count; slot++) {
+            indexes[selectedCount] = indexes[slot];
+            selectedCount += worker.selectsAccount(indexes[slot]) ? 1 : 0;
+        }
+        return selectedCount;
+    }
+
     private long prefetchBlock(Worker worker, int[] indexes, int count) {
         long sum = 0;
         for (int slot = 0; slot < count; slot++) {
             sum += accounts.get(indexes[slot]).getRowCount();
-        }
-        for (int slot = 0; slot < count; slot++) {
-            sum += worker.prefetchAccount(indexes[slot]);
         }
         for (int slot = 0; slot < count; slot++) {
             sum += accounts.get(indexes[slot]).prefetchRows(MAX_PREFETCHED_ROWS);

@@ -186,8 +186,9 @@ public final class Book {
      * Loads what {@link #applyChange} will read into the cache, one level at a time, so that the misses overlap.
      *
      * @param accountIndexes receives the index of each change's account, or a negative number
+     * @param instrumentIndexes likewise
      */
-    public void prefetchChanges(List<RowChange> changes, int[] accountIndexes) {
+    public void prefetchChanges(List<RowChange> changes, int[] accountIndexes, int[] instrumentIndexes) {
         long sum = 0;
         for (RowChange change : changes) {
             sum += accountIndexer.prefetchKey(change.accountId())
@@ -196,6 +197,7 @@ public final class Book {
         for (int slot = 0; slot < changes.size(); slot++) {
             accountIndexes[slot] = accountIndexer.findIndex(changes.get(slot).accountId());
             int instrumentIndex = instrumentIndexer.findIndex(changes.get(slot).instrumentId());
+            instrumentIndexes[slot] = instrumentIndex;
             sum += instrumentIndex < 0 ? 0 : scalesByInstrument[instrumentIndex];
         }
         for (int slot = 0; slot < changes.size(); slot++) {

@@ -200,11 +200,14 @@ public final class GroupScan {
         }
 
         @Override
+        public boolean selectsAccount(int accountIndex) {
+            AccountRows account = book.getAccounts().get(accountIndex);
+            return groupCount <= MAX_GROUP_COUNT
+                    && matchesConditions(AttributeOwner.ACCOUNT, field -> field.getValue(account));
+        }
+
+        @Override
         public void visitAccount(int accountIndex, AccountRows account) {
-            if (groupCount > MAX_GROUP_COUNT
-                    || !matchesConditions(AttributeOwner.ACCOUNT, field -> field.getValue(account))) {
-                return;
-            }
             AccountClass accounts = classes.computeIfAbsent(
                     foldValues(AttributeOwner.ACCOUNT, field -> field.getValue(account)),
                     key -> new AccountClass(account));

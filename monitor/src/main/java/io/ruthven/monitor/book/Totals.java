@@ -21,19 +21,31 @@ public final class Totals {
     }
 
     public void addRow(AccountRows account, int row) {
-        int instrument = account.getInstrument(row);
-        sums.addRow(
-                instrument,
+        addAmounts(
+                account.getInstrument(row),
                 account.getQuantity(row),
                 account.getCashHigh(row),
-                account.getCashLow(row),
-                valuation.getQuantityWord(instrument),
-                valuation.getCashWord(instrument));
+                account.getCashLow(row));
         rowCount++;
         unvaluedRowCount += valuation.lacksInput(account, row) ? 1 : 0;
+    }
+
+    void addAmounts(int instrument, long addedQuantity, long cashHigh, long cashLow) {
+        sums.addRow(
+                instrument,
+                addedQuantity,
+                cashHigh,
+                cashLow,
+                valuation.getQuantityWord(instrument),
+                valuation.getCashWord(instrument));
         if (quantity != null) {
-            quantity.addProduct(account.getQuantity(row), instrument);
+            quantity.addProduct(addedQuantity, instrument);
         }
+    }
+
+    void addCounts(int instrument, long addedRowCount, int openRowCount, int balanceRowCount) {
+        rowCount += addedRowCount;
+        unvaluedRowCount += valuation.countUnvaluedRows(instrument, openRowCount, balanceRowCount);
     }
 
     public void removeRow(AccountRows account, int row) {

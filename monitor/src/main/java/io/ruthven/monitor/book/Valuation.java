@@ -44,10 +44,11 @@ public final class Valuation {
 
     public Valuation(Book book, Prices prices) {
         this.prices = prices;
-        instruments =
-                book.getInstruments().stream().map(InstrumentEntry::instrument).toList();
+        instruments = book.getInstruments().parallelStream()
+                .map(InstrumentEntry::instrument)
+                .toList();
         unitValues = new UnitValues(instruments, prices);
-        quantityUnits = new ExactFactors(instruments.stream()
+        quantityUnits = new ExactFactors(instruments.parallelStream()
                 .map(instrument -> BigDecimal.valueOf(1, instrument.quantityScale()))
                 .toArray(BigDecimal[]::new));
         missingInputs = new byte[instruments.size()];
@@ -96,14 +97,20 @@ public final class Valuation {
         return words[2 * instrument + 1];
     }
 
-    /** A flat row needs no mark, and a row of zeros no exchange rate. */
     boolean lacksInput(AccountRows account, int row) {
-        if (isComplete || missingInputs[account.getInstrument(row)] == 0) {
+        if (isComplete) {
             return false;
         }
-        return account.getQuantity(row) != 0
-                || (missingInputs[account.getInstrument(row)] == LACKS_RATE
-                        && (account.getCashHigh(row) | account.getCashLow(row)) != 0);
+        long quantity = account.getQuantity(row);
+        int balanceRowCount = (quantity | account.getCashHigh(row) | account.getCashLow(row)) == 0 ? 0 : 1;
+        return countUnvaluedRows(account.getInstrument(row), quantity == 0 ? 0 : 1, balanceRowCount) > 0;
+    }
+
+    /** A flat row needs no mark, and a row of zeros no exchange rate. */
+    int countUnvaluedRows(int instrument, int openRowCount, int balanceRowCount) {
+        return missingInputs[instrument] == LACKS_RATE
+                ? balanceRowCount
+                : missingInputs[instrument] == LACKS_MARK ? openRowCount : 0;
     }
 
     private Row valueRow(AccountRows account, int row) {

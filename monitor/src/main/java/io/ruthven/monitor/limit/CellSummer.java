@@ -2,120 +2,135 @@ package io.ruthven.monitor.limit;
 
 import io.ruthven.monitor.book.AccountRows;
 import io.ruthven.monitor.book.AccountScan;
+import io.ruthven.monitor.book.Book;
+import io.ruthven.monitor.book.Holdings;
 import io.ruthven.monitor.book.Totals;
 import io.ruthven.monitor.book.Valuation;
 import io.ruthven.monitor.limit.LimitIndex.AccountSet;
 import io.ruthven.monitor.limit.LimitIndex.InstrumentSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.concurrent.ForkJoinPool;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Sums one thread's accounts into its own totals of each cell. */
+/** Sums one thread's part of the book into its own totals of each cell: accounts of small sets, or holdings of large ones. */
 final class CellSummer implements AccountScan.Worker {
+    private static final int MIN_HOLDINGS_PER_WORKER = 50_000;
+
     private final LimitIndex index;
     private final Valuation valuation;
     private final @Nullable Totals[] totalsByCell;
-
-    /** Every row belongs to the firm, so its cells get the rows of a class of instruments together. */
-    private final @Nullable Totals[] firmTotalsByClass;
-
     private final Totals accountTotals;
 
-    CellSummer(LimitIndex index, Valuation valuation) {
+    private CellSummer(LimitIndex index, Valuation valuation) {
         this.index = index;
         this.valuation = valuation;
         totalsByCell = new Totals[index.cells.size()];
-        firmTotalsByClass = new Totals[index.getClassCount()];
         accountTotals = new Totals(valuation, false);
     }
 
-    /** Requires that each of {@code workers}, of which there is at least one, has done {@link #finishScan}. */
-    static Totals mergeTotals(Cell cell, List<CellSummer> workers) {
+    /** Returns at least one part of the sums. */
+    static List<CellSummer> sumCells(Book book, LimitIndex index, Valuation valuation) {
+        List<AccountSet> largeSets =
+                index.largeSets.stream().filter(AccountSet::hasHoldings).toList();
+        long instrumentCount = book.getInstruments().size();
+        int workerCount = 1
+                + (int) Math.min(
+                        ForkJoinPool.getCommonPoolParallelism(),
+                        largeSets.size() * instrumentCount / MIN_HOLDINGS_PER_WORKER);
+        List<CellSummer> parts = new ArrayList<>(IntStream.range(0, workerCount)
+                .parallel()
+                .mapToObj(worker -> {
+                    CellSummer part = new CellSummer(index, valuation);
+                    int start = (int) (instrumentCount * worker / workerCount);
+                    int end = (int) (instrumentCount * (worker + 1) / workerCount);
+                    largeSets.forEach(accounts -> part.addHoldings(accounts, start, end));
+                    return part;
+                })
+                .toList());
+        if (largeSets.size() < index.countAccountSets()) {
+            parts.addAll(
+                    AccountScan.scanBook(book, valuation, index.scanOrder, () -> new CellSummer(index, valuation)));
+        }
+        return parts;
+    }
+
+    static Totals mergeTotals(Cell cell, List<CellSummer> parts) {
         Totals merged = null;
-        for (CellSummer worker : workers) {
-            Totals part = worker.totalsByCell[cell.index];
+        for (CellSummer part : parts) {
+            Totals totals = part.totalsByCell[cell.index];
             if (merged == null) {
-                merged = part;
-            } else if (part != null) {
-                merged.addTotals(part);
+                merged = totals;
+            } else if (totals != null) {
+                merged.addTotals(totals);
             }
         }
-        return merged == null ? new Totals(workers.get(0).valuation, cell.sumsQuantity) : merged;
+        return merged == null ? new Totals(parts.get(0).valuation, cell.sumsQuantity) : merged;
+    }
+
+    @Override
+    public boolean selectsAccount(int accountIndex) {
+        for (int field = LimitIndex.FIRM_FIELD; field < index.getFieldCount(); field++) {
+            AccountSet accounts = index.findAccountSet(accountIndex, field);
+            if (accounts != null && !accounts.hasHoldings()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     @Override
     public long prefetchAccount(int accountIndex) {
-        return index.getFieldCount() == 0 || index.findAccountSet(accountIndex, 0) == null ? 0 : 1;
-    }
-
-    @Override
-    public long prefetchInstrument(int instrumentIndex) {
-        return firmTotalsByClass.length == 1 ? 0 : index.getInstrumentClass(instrumentIndex);
+        return index.findAccountSet(accountIndex, index.getFieldCount() - 1) == null ? 0 : 1;
     }
 
     @Override
     public void visitAccount(int accountIndex, AccountRows account) {
         accountTotals.setAccount(account);
-        openTotals(index.firmCell).addTotals(accountTotals);
-        if (index.firm.cellsByInstruments != null) {
-            addFirmRows(account);
-        }
-        for (int field = 0; field < index.getFieldCount(); field++) {
+        for (int field = LimitIndex.FIRM_FIELD; field < index.getFieldCount(); field++) {
             AccountSet accounts = index.findAccountSet(accountIndex, field);
-            if (accounts != null && accounts.wholeCell != null) {
+            if (accounts == null || accounts.hasHoldings()) {
+                continue;
+            }
+            if (accounts.wholeCell != null) {
                 openTotals(accounts.wholeCell).addTotals(accountTotals);
             }
-            if (accounts != null && accounts.cellsByInstruments != null) {
+            if (accounts.cellsByInstruments != null) {
                 addRows(account, accounts.cellsByInstruments);
             }
         }
     }
 
-    void finishScan() {
-        for (int instrumentClass = 0; instrumentClass < firmTotalsByClass.length; instrumentClass++) {
-            Totals totals = firmTotalsByClass[instrumentClass];
-            if (totals != null) {
-                listFirmCells(instrumentClass).forEach(cell -> openTotals(cell).addTotals(totals));
+    private void addHoldings(AccountSet accounts, int start, int end) {
+        Holdings holdings = Objects.requireNonNull(accounts.holdings);
+        Totals whole = accounts.wholeCell == null ? null : openTotals(accounts.wholeCell);
+        for (int instrument = start; instrument < end; instrument++) {
+            if (whole != null && holdings.hasRows(instrument)) {
+                holdings.addInstrumentTo(whole, instrument);
             }
-        }
-    }
-
-    private List<Cell> listFirmCells(int instrumentClass) {
-        return Stream.of(index.getInstrumentSets(instrumentClass))
-                .map(Objects.requireNonNull(index.firm.cellsByInstruments)::get)
-                .filter(Objects::nonNull)
-                .toList();
-    }
-
-    private void addFirmRows(AccountRows account) {
-        for (int row = 0; row < account.getRowCount(); row++) {
-            openClassTotals(index.getInstrumentClass(account.getInstrument(row)))
-                    .addRow(account, row);
+            if (accounts.cellsByInstruments != null && holdings.hasRows(instrument)) {
+                for (InstrumentSet instruments : index.getInstrumentSets(instrument)) {
+                    Cell cell = accounts.cellsByInstruments.get(instruments);
+                    if (cell != null) {
+                        holdings.addInstrumentTo(openTotals(cell), instrument);
+                    }
+                }
+            }
         }
     }
 
     private void addRows(AccountRows account, Map<InstrumentSet, Cell> cells) {
         for (int row = 0; row < account.getRowCount(); row++) {
-            for (InstrumentSet instruments :
-                    index.getInstrumentSets(index.getInstrumentClass(account.getInstrument(row)))) {
+            for (InstrumentSet instruments : index.getInstrumentSets(account.getInstrument(row))) {
                 Cell cell = cells.get(instruments);
                 if (cell != null) {
                     openTotals(cell).addRow(account, row);
                 }
             }
         }
-    }
-
-    private Totals openClassTotals(int instrumentClass) {
-        Totals totals = firmTotalsByClass[instrumentClass];
-        if (totals == null) {
-            totals = new Totals(
-                    valuation, listFirmCells(instrumentClass).stream().anyMatch(cell -> cell.sumsQuantity));
-            firmTotalsByClass[instrumentClass] = totals;
-        }
-        return totals;
     }
 
     private Totals openTotals(Cell cell) {

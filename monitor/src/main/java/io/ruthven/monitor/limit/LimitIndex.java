@@ -3,6 +3,7 @@ package io.ruthven.monitor.limit;
 import io.ruthven.monitor.book.AccountRows;
 import io.ruthven.monitor.book.Book;
 import io.ruthven.monitor.book.Field;
+import io.ruthven.monitor.book.Holdings;
 import io.ruthven.protocol.cut.InstrumentEntry;
 import io.ruthven.protocol.cut.InvalidSelectionException;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +27,17 @@ final class LimitIndex {
         @Nullable
         Map<InstrumentSet, Cell> cellsByInstruments;
 
+        /** Only for the firm, and for a set that had many rows when the limits were loaded. */
+        @Nullable
+        Holdings holdings;
+
         private int number;
+        private long rowCount;
         private boolean hasMember;
+
+        boolean hasHoldings() {
+            return holdings != null && holdings.isUsable();
+        }
     }
 
     /** The instruments that have one value of one field. */
@@ -37,7 +48,14 @@ final class LimitIndex {
     /** With more sets of one field, each thread of a scan would keep more sums than fit its cache. */
     private static final int MAX_UNORDERED_SET_COUNT = 1024;
 
-    final AccountSet firm = new AccountSet();
+    /** With this many rows per instrument, holdings are faster than a scan, and take at most 12 bytes per row. */
+    private static final int MIN_ROWS_PER_HOLDING = 4;
+
+    /** The index of the field in which every account has the set of the firm. */
+    static final int FIRM_FIELD = -1;
+
+    final List<AccountSet> largeSets = new ArrayList<>();
+    private final AccountSet firm = new AccountSet();
     final List<Cell> cells = new ArrayList<>();
     final List<LimitCheck> checks = new ArrayList<>();
     final Cell firmCell;
@@ -52,10 +70,7 @@ final class LimitIndex {
 
     private final int fieldCount;
 
-    /** Instruments of one class are in the same sets. */
-    private int[] classesByInstrument = {};
-
-    private InstrumentSet[][] setsByClass = {};
+    private InstrumentSet[][] setsByInstrument = {};
 
     /** Accounts that change later keep their offset, which costs only speed. */
     final int[] scanOrder;
@@ -71,6 +86,7 @@ final class LimitIndex {
         IntStream.range(0, book.getAccounts().size()).parallel().forEach(this::indexAccount);
         indexInstruments();
         scanOrder = orderAccounts();
+        createHoldings();
     }
 
     /** Returns the number of fields that limits select accounts by. */
@@ -80,19 +96,16 @@ final class LimitIndex {
 
     @Nullable
     AccountSet findAccountSet(int accountIndex, int fieldIndex) {
-        return setsByAccount[accountIndex * fieldCount + fieldIndex];
+        return fieldIndex == FIRM_FIELD ? firm : setsByAccount[accountIndex * fieldCount + fieldIndex];
     }
 
-    int getClassCount() {
-        return setsByClass.length;
+    /** Includes the firm. */
+    int countAccountSets() {
+        return 1 + accountSets.values().stream().mapToInt(Map::size).sum();
     }
 
-    int getInstrumentClass(int instrumentIndex) {
-        return classesByInstrument[instrumentIndex];
-    }
-
-    InstrumentSet[] getInstrumentSets(int instrumentClass) {
-        return setsByClass[instrumentClass];
+    InstrumentSet[] getInstrumentSets(int instrumentIndex) {
+        return setsByInstrument[instrumentIndex];
     }
 
     /** Follows the definition or a change of an account. */
@@ -112,13 +125,12 @@ final class LimitIndex {
         }
     }
 
+    /** Instruments with the same sets share one array, which then stays in the cache. */
     void indexInstruments() {
-        Map<List<InstrumentSet>, Integer> classes = new LinkedHashMap<>();
-        classesByInstrument = book.getInstruments().stream()
-                .mapToInt(entry -> classes.computeIfAbsent(findInstrumentSets(entry), sets -> classes.size()))
-                .toArray();
-        setsByClass = classes.keySet().stream()
-                .map(sets -> sets.toArray(InstrumentSet[]::new))
+        Map<List<InstrumentSet>, InstrumentSet[]> arrays = new HashMap<>();
+        setsByInstrument = book.getInstruments().stream()
+                .map(entry ->
+                        arrays.computeIfAbsent(findInstrumentSets(entry), sets -> sets.toArray(InstrumentSet[]::new)))
                 .toArray(InstrumentSet[][]::new);
     }
 
@@ -231,6 +243,35 @@ final class LimitIndex {
             }
         });
         return sets;
+    }
+
+    private void createHoldings() {
+        for (int accountIndex = 0; accountIndex < book.getAccounts().size(); accountIndex++) {
+            for (int field = 0; field < fieldCount; field++) {
+                AccountSet set = findAccountSet(accountIndex, field);
+                if (set != null) {
+                    set.rowCount += book.getAccounts().get(accountIndex).getRowCount();
+                }
+            }
+        }
+        int instrumentCount = book.getInstruments().size();
+        largeSets.add(firm);
+        accountSets.values().stream()
+                .flatMap(sets -> sets.values().stream())
+                .filter(set -> set.rowCount > (long) MIN_ROWS_PER_HOLDING * instrumentCount)
+                .forEach(largeSets::add);
+        largeSets.forEach(set -> set.holdings = new Holdings(instrumentCount));
+        IntStream.range(0, book.getAccounts().size()).parallel().forEach(accountIndex -> {
+            AccountRows account = book.getAccounts().get(accountIndex);
+            for (int field = FIRM_FIELD; field < fieldCount; field++) {
+                AccountSet set = findAccountSet(accountIndex, field);
+                Holdings holdings = set == null ? null : set.holdings;
+                for (int row = 0; holdings != null && row < account.getRowCount(); row++) {
+                    holdings.addRow(account, row, 1);
+                }
+            }
+        });
+        largeSets.forEach(set -> Objects.requireNonNull(set.holdings).finishLoading());
     }
 
     /** Sorts the accounts by the field that has the most sets, among those whose sets have several accounts. */

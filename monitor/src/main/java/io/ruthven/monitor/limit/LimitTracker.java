@@ -2,7 +2,6 @@ package io.ruthven.monitor.limit;
 
 import io.ruthven.monitor.book.AccountBaselines;
 import io.ruthven.monitor.book.AccountRows;
-import io.ruthven.monitor.book.AccountScan;
 import io.ruthven.monitor.book.Book;
 import io.ruthven.monitor.book.Figures;
 import io.ruthven.monitor.book.Valuation;
@@ -92,9 +91,7 @@ public final class LimitTracker implements Book.RowObserver {
     }
 
     public void revalueCells(Valuation valuation) {
-        List<CellSummer> workers =
-                AccountScan.scanBook(book, valuation, index.scanOrder, () -> new CellSummer(index, valuation));
-        workers.parallelStream().forEach(CellSummer::finishScan);
+        List<CellSummer> workers = CellSummer.sumCells(book, index, valuation);
         // Visiting a cell takes several cache misses, so the parallel pass also finds the few whose statuses change.
         index.cells.parallelStream()
                 .filter(cell -> {
@@ -151,22 +148,31 @@ public final class LimitTracker implements Book.RowObserver {
 
     @Override
     public void onRow(int accountIndex, int row, boolean isAdded) {
-        if (!isValued) {
-            return;
-        }
         AccountRows account = book.getAccounts().get(accountIndex);
-        adjustCells(index.firm, account, row, isAdded);
-        for (int field = 0; field < index.getFieldCount(); field++) {
+        for (int field = LimitIndex.FIRM_FIELD; field < index.getFieldCount(); field++) {
             AccountSet accounts = index.findAccountSet(accountIndex, field);
-            if (accounts != null) {
+            if (accounts != null && accounts.holdings != null) {
+                accounts.holdings.addRow(account, row, isAdded ? 1 : -1);
+            }
+            if (accounts != null && isValued) {
                 adjustCells(accounts, account, row, isAdded);
             }
         }
     }
 
-    /** Continues {@link Book#prefetchChanges} with the cells of the first {@code count} accounts. */
-    public void prefetchCells(int[] accountIndexes, int count) {
+    /** Continues {@link Book#prefetchChanges} with the holdings and cells of the first {@code count} changes. */
+    public void prefetchCells(int[] accountIndexes, int[] instrumentIndexes, int count) {
         double sum = 0;
+        for (int slot = 0; slot < count; slot++) {
+            for (int field = LimitIndex.FIRM_FIELD;
+                    accountIndexes[slot] >= 0 && instrumentIndexes[slot] >= 0 && field < index.getFieldCount();
+                    field++) {
+                AccountSet accounts = index.findAccountSet(accountIndexes[slot], field);
+                sum += accounts == null || accounts.holdings == null
+                        ? 0
+                        : accounts.holdings.prefetchInstrument(instrumentIndexes[slot]);
+            }
+        }
         for (int depth = 0; isValued && depth < Cell.PREFETCH_DEPTH; depth++) {
             for (int slot = 0; slot < count; slot++) {
                 for (int field = 0; accountIndexes[slot] >= 0 && field < index.getFieldCount(); field++) {
@@ -239,8 +245,8 @@ public final class LimitTracker implements Book.RowObserver {
     }
 
     private void addBaseline(int accountIndex, int sign) {
-        for (int field = -1; field < index.getFieldCount(); field++) {
-            AccountSet accounts = field < 0 ? index.firm : index.findAccountSet(accountIndex, field);
+        for (int field = LimitIndex.FIRM_FIELD; field < index.getFieldCount(); field++) {
+            AccountSet accounts = index.findAccountSet(accountIndex, field);
             if (accounts != null && accounts.wholeCell != null) {
                 accounts.wholeCell.baseline.addAccount(accountIndex, sign);
                 markChanged(accounts.wholeCell);
@@ -251,8 +257,7 @@ public final class LimitTracker implements Book.RowObserver {
     private void adjustCells(AccountSet accounts, AccountRows account, int row, boolean isAdded) {
         adjustCell(accounts.wholeCell, account, row, isAdded);
         if (accounts.cellsByInstruments != null) {
-            for (InstrumentSet instruments :
-                    index.getInstrumentSets(index.getInstrumentClass(account.getInstrument(row)))) {
+            for (InstrumentSet instruments : index.getInstrumentSets(account.getInstrument(row))) {
                 adjustCell(accounts.cellsByInstruments.get(instruments), account, row, isAdded);
             }
         }

@@ -51,7 +51,7 @@ class LimitTrackerTest {
                 (reading, previous) -> reportedStatuses.put(reading.limit(), reading.status()));
         tracker.setBaselines(AccountBaselines.of(book, account -> BigDecimal.ONE), false);
 
-        for (int round = 0; round < 2; round++) {
+        for (int round = 0; round < 3; round++) {
             // One mark has too many decimals for the common scale.
             marks = IntStream.rangeClosed(1, INSTRUMENT_COUNT)
                     .mapToObj(id ->
@@ -59,6 +59,9 @@ class LimitTrackerTest {
                     .toList();
             tracker.revalueCells(new Valuation(book, new Prices(marks, RATES, "USD")));
             compareLimits(tracker);
+            if (round == 1) {
+                overflowHoldings(tracker);
+            }
             for (int count = 0; count < 300; count++) {
                 int accountId = random.nextInt(1, ACCOUNT_COUNT);
                 tracker.detachAccount(book.findAccountIndex(accountId));
@@ -72,8 +75,19 @@ class LimitTrackerTest {
         assertThat(reportedStatuses.values()).contains(LimitStatus.OK, LimitStatus.WARNING, LimitStatus.BREACH);
     }
 
+    /** Two of these quantities do not fit one sum. */
+    private void overflowHoldings(LimitTracker tracker) {
+        for (int count = 0; count < 2; count++) {
+            int accountId = desks.size() + 1;
+            tracker.attachAccount(putAccount(accountId));
+            BigDecimal quantity = BigDecimal.valueOf(Long.MAX_VALUE - 10_000);
+            amountsByRow.put(List.of(accountId, 3), new BigDecimal[] {quantity, BigDecimal.ZERO});
+            book.applyChange(new RowChange(accountId, 3, quantity, BigDecimal.ZERO), tracker);
+        }
+    }
+
     private int putAccount(int id) {
-        desks.put(id, "d" + random.nextInt(CLIENT_COUNT));
+        desks.put(id, "d" + random.nextInt(random.nextInt(4) == 0 ? 3 : CLIENT_COUNT));
         return book.putAccount(new Account(id, "a" + id, desks.get(id)));
     }
 
