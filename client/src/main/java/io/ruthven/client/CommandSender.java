@@ -139,6 +139,8 @@ final class CommandSender {
             Reason reason = target == null ? Reason.NO_QUORUM : timeoutReason;
             stopReason = stopsAtTimeout ? reason : null;
             abandonBatches(reason);
+            // The leader then drops the abandoned commands that it has not admitted, which would delay the next ones.
+            startAttempt();
         }
         sendBatches();
     }
@@ -388,7 +390,7 @@ final class CommandSender {
             CommandBatch unanswered = releaseBatch();
             if (unanswered != null) {
                 onResults(unanswered, answeredCount, fields);
-            } else if (sentAttempt == attempt) {
+            } else {
                 // Otherwise a queue that once exceeded the timeout would expire every later command for as long as it
                 // lasts.
                 lastProgressNs = clock.getMonotonicNs();
@@ -401,7 +403,7 @@ final class CommandSender {
                 CommandBatch sent = Objects.requireNonNull(batch);
                 if (sentAttempt == attempt && !sent.isAnswered()) {
                     answeredCount += onPartialResults(sent, partial);
-                } else if (sentAttempt == attempt) {
+                } else {
                     lastProgressNs = clock.getMonotonicNs();
                 }
                 return;

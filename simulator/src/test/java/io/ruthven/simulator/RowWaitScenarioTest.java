@@ -2,6 +2,7 @@ package io.ruthven.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ruthven.client.ClientSettings;
 import io.ruthven.protocol.command.CheckpointSlices;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Fill;
@@ -9,6 +10,7 @@ import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.OpeningPosition;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
+import io.ruthven.simulator.cluster.SimulatedClient;
 import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedShardServer;
 import io.ruthven.simulator.workload.ShardOperator;
@@ -84,6 +86,17 @@ class RowWaitScenarioTest {
 
         assertThat(results).extracting(CompletableFuture::isDone).containsExactly(true, true, false, false);
         assertAllApply(results);
+    }
+
+    @Test
+    void fillDoesNotWaitBehindAnOpeningThatItsClientHasGivenUp() {
+        SimulatedClient gateway = cluster.startClient(ClientSettings.DEFAULT.withTimeout(Duration.ofSeconds(2)));
+        servers.subList(1, 3).forEach(SimulatedShardServer::kill);
+        assertThat(cluster.awaitResult(gateway.submitCommand(createOpening(2))).status())
+                .isEqualTo(Status.UNKNOWN);
+
+        assertThat(cluster.awaitResult(gateway.submitCommand(createFill("fill", INSTRUMENT_ID, 1))).status())
+                .isEqualTo(Status.APPLIED);
     }
 
     /** The late reports after the pause lengthen the timeout, and a server answers no watch from before its start. */

@@ -119,6 +119,12 @@ public final class Admission {
     void addSubmission(Submission submission) {
         submissionCount++;
         SubmissionQueue queue = submission.getQueue();
+        long attempt = submission.request.getAttempt();
+        if (attempt > queue.lastAttempt && raft.isLeader() && raft.getTerm() == submission.request.getTerm()) {
+            // The client has given up the submissions that are still queued, so this one must not wait for them.
+            queue.lastAttempt = attempt;
+            var unused = fence.enterAttempt(submission);
+        }
         boolean becomesActive = queue.isEmpty() && !cutBatcher.tryHold(submission);
         queue.addSubmission(submission);
         if (becomesActive && queue.isUrgent()) {

@@ -32,6 +32,8 @@ final class SubmissionQueue {
     int predictedBatchCount;
     /** How many more batches wait until their predecessor is decided, so that repeated deferrals log little twice. */
     int serialBatchCount;
+    /** The highest attempt that has arrived. */
+    long lastAttempt;
     /** The entry of the last admitted batch. */
     long lastEntryNumber = -1;
 
