@@ -8,6 +8,7 @@ import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedShardServer;
 import io.ruthven.simulator.cluster.SimulatedSubscriber;
 import io.ruthven.simulator.fault.FaultInjector;
+import io.ruthven.simulator.fault.ShardFault;
 import io.ruthven.simulator.fault.ShardFaultInjector;
 import io.ruthven.simulator.platform.Scheduler;
 import io.ruthven.simulator.trace.ShardCounter;
@@ -30,7 +31,11 @@ public final class ShardedSimulation {
 
     private final SimulatedCluster cluster;
 
+    /** Consecutive seeds require each kind in turn, so that no change of their schedules loses one. */
+    private final ShardFault requiredFault;
+
     public ShardedSimulation(long seed) {
+        requiredFault = List.of(ShardFault.values()).get(Math.floorMod(seed, ShardFault.values().length));
         Scheduler scheduler = new Scheduler(seed);
         SplittableRandom random = scheduler.getRandom();
         int sliceCount = random.nextInt(40) == 0 ? Slices.BUCKET_COUNT : scheduler.drawElement(SLICE_COUNTS);
@@ -66,6 +71,7 @@ public final class ShardedSimulation {
             voterFaults.start();
         }
         shardFaults.start();
+        shardFaults.requireFault(requiredFault, Simulation.FAULT_PHASE.dividedBy(2));
         cluster.runFor(Simulation.FAULT_PHASE);
         voterFaults.stop();
         shardFaults.stop();

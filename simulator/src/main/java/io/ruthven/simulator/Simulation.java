@@ -6,6 +6,7 @@ import io.ruthven.consensus.RaftSettings;
 import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedReplica;
 import io.ruthven.simulator.cluster.SimulatedSubscriber;
+import io.ruthven.simulator.fault.Fault;
 import io.ruthven.simulator.fault.FaultInjector;
 import io.ruthven.simulator.fault.ProgressCheck;
 import io.ruthven.simulator.platform.Scheduler;
@@ -28,7 +29,11 @@ public final class Simulation {
 
     private final SimulatedCluster cluster;
 
+    /** Consecutive seeds require each kind in turn, so that no change of their schedules loses one. */
+    private final Fault requiredFault;
+
     public Simulation(long seed) {
+        requiredFault = List.of(Fault.values()).get(Math.floorMod(seed, Fault.values().length));
         cluster = drawCluster(new Scheduler(seed), ShardTopology.UNSHARDED);
     }
 
@@ -88,7 +93,9 @@ public final class Simulation {
     }
 
     private Trace runAndAudit(List<Runnable> phaseSetups, @Nullable EndOfDayOperator operator) {
-        if (cluster.getRandom().nextInt(4) == 0) {
+        if (cluster.getRandom().nextInt(4) == 0
+                || requiredFault == Fault.ARCHIVE_OUTAGE
+                || requiredFault == Fault.ARCHIVE_DAMAGE) {
             cluster.restartWithArchive();
         }
         cluster.bootstrap();
@@ -98,8 +105,9 @@ public final class Simulation {
         if (operator != null) {
             workload.setOperator(operator);
         }
-        LearnerWorkload consumers =
-                cluster.getRandom().nextInt(3) == 0 ? new LearnerWorkload(cluster, workload.getGenerator()) : null;
+        LearnerWorkload consumers = cluster.getRandom().nextInt(3) == 0 || requiredFault == Fault.LEARNER_REMOVAL
+                ? new LearnerWorkload(cluster, workload.getGenerator())
+                : null;
         FaultInjector faults = new FaultInjector(cluster, workload);
         workload.start(Duration.ofMillis(cluster.getRandom().nextInt(5, 20)));
         SimulatedSubscriber subscriber = new SimulatedSubscriber(
@@ -117,6 +125,7 @@ public final class Simulation {
             setup.run();
 
             faults.start();
+            faults.requireFault(requiredFault);
             cluster.runFor(FAULT_PHASE);
             faults.stop();
         }

@@ -95,7 +95,8 @@ class RowWaitScenarioTest {
         assertThat(cluster.awaitResult(gateway.submitCommand(createOpening(2))).status())
                 .isEqualTo(Status.UNKNOWN);
 
-        assertThat(cluster.awaitResult(gateway.submitCommand(createFill("fill", INSTRUMENT_ID, 1))).status())
+        assertThat(cluster.awaitResult(gateway.submitCommand(createFill("fill", INSTRUMENT_ID, 1)))
+                        .status())
                 .isEqualTo(Status.APPLIED);
     }
 

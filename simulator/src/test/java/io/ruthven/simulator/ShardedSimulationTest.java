@@ -2,12 +2,13 @@ package io.ruthven.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ruthven.simulator.fault.ShardFault;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class ShardedSimulationTest {
-    private static final int SEED_COUNT = 24;
+    private static final int SEED_COUNT = Math.max(24, ShardFault.values().length);
 
     @Test
     void fixedSeedsPassAndReachEveryShardFault() throws InterruptedException {

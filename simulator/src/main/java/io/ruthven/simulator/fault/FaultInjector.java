@@ -25,6 +25,7 @@ public final class FaultInjector {
     static final ClientSettings SHORT_LIVED_CLIENT = ClientSettings.DEFAULT.withTimeout(Duration.ofMillis(200));
 
     private static final long RESTART_INTERVAL_NS = 150_000_000;
+    private static final long REQUIRED_FAULT_INTERVAL_NS = 300_000_000;
     private static final long MAX_CLOCK_JUMP_NS = 20_000_000_000L;
 
     private static final Set<Fault> CLUSTER_FAULTS = EnumSet.of(
@@ -69,6 +70,17 @@ public final class FaultInjector {
         cluster.getLearners().forEach(this::superviseReplica);
     }
 
+    /** Also attempts {@code fault} at random times until it is injected or the faults stop. It may need a certain state. */
+    public void requireFault(Fault fault) {
+        scheduler.scheduleEvent(random.nextLong(REQUIRED_FAULT_INTERVAL_NS), () -> {
+            List<SimulatedReplica> targets =
+                    fault == Fault.LEARNER_REMOVAL ? cluster.getLearners() : cluster.getReplicas();
+            if (running && !tryInjectAndCount(fault, scheduler.drawElement(targets), drawDurationNs())) {
+                requireFault(fault);
+            }
+        });
+    }
+
     /** Ends every fault. Flipped bits stay until a replica finds them, so stopped replicas are still restarted. */
     public void stop() {
         cluster.getTrace().printEvent(() -> "FAULTS END");
@@ -93,17 +105,27 @@ public final class FaultInjector {
             SimulatedReplica anyReplica = scheduler.drawElement(cluster.getReplicas());
             SimulatedReplica target =
                     random.nextInt(3) == 0 ? cluster.findLeader().orElse(anyReplica) : anyReplica;
-            long durationNs = random.nextLong(50_000_000L << random.nextInt(6));
-            cluster.getTrace()
-                    .printEvent(() ->
-                            "FAULT " + fault + " at " + target.getHost() + " for " + durationNs / 1_000_000 + " ms");
-            if (tryInjectFault(fault, target, durationNs)) {
-                cluster.getTrace().countEvent(fault);
-            }
+            long durationNs = drawDurationNs();
+            var unused = tryInjectAndCount(fault, target, durationNs);
             diskFaults.takeBackup(anyReplica);
             injectLearnerFault(durationNs);
             scheduleFault();
         });
+    }
+
+    private long drawDurationNs() {
+        return random.nextLong(50_000_000L << random.nextInt(6));
+    }
+
+    private boolean tryInjectAndCount(Fault fault, SimulatedReplica target, long durationNs) {
+        cluster.getTrace()
+                .printEvent(
+                        () -> "FAULT " + fault + " at " + target.getHost() + " for " + durationNs / 1_000_000 + " ms");
+        boolean isInjected = tryInjectFault(fault, target, durationNs);
+        if (isInjected) {
+            cluster.getTrace().countEvent(fault);
+        }
+        return isInjected;
     }
 
     /** Learners get faults of their own, so that they do not dilute those of the voters. */
@@ -111,10 +133,7 @@ public final class FaultInjector {
         Fault fault = cluster.getLearners().isEmpty() ? null : scheduler.drawElement(enabledFaults);
         if (fault != null && !CLUSTER_FAULTS.contains(fault)) {
             SimulatedReplica learner = scheduler.drawElement(cluster.getLearners());
-            cluster.getTrace().printEvent(() -> "FAULT " + fault + " at learner " + learner.getHost());
-            if (tryInjectFault(fault, learner, durationNs)) {
-                cluster.getTrace().countEvent(fault);
-            }
+            var unused = tryInjectAndCount(fault, learner, durationNs);
             diskFaults.takeBackup(learner);
         }
     }

@@ -14,6 +14,7 @@ import io.ruthven.simulator.platform.Network;
 import io.ruthven.simulator.platform.Scheduler;
 import io.ruthven.simulator.platform.SimulatedProcess;
 import io.ruthven.storage.sealed.SealedFileNames;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -78,6 +79,11 @@ public final class ShardFaultInjector {
         cluster.getShards().forEach(this::superviseServer);
     }
 
+    /** Also injects {@code fault} once within {@code period}, which must end before {@link #stop}. */
+    public void requireFault(ShardFault fault, Duration period) {
+        scheduler.scheduleEvent(random.nextLong(period.toNanos()), () -> injectAtRandomServer(fault));
+    }
+
     /** Ends every fault, waits until each clone has displaced its original, and starts the stopped servers. */
     public void stop() {
         running = false;
@@ -117,17 +123,20 @@ public final class ShardFaultInjector {
             if (!running) {
                 return;
             }
-            ShardFault fault = scheduler.drawElement(enabledFaults);
-            SimulatedShardServer target =
-                    scheduler.drawElement(DISK_FAULTS.contains(fault) ? unreliableServers : cluster.getShards());
-            long durationNs = random.nextLong(50_000_000L << random.nextInt(6));
-            cluster.getTrace()
-                    .printEvent(() ->
-                            "FAULT " + fault + " at " + target.getHost() + " for " + durationNs / 1_000_000 + " ms");
-            injectFault(fault, target, durationNs);
-            cluster.getTrace().countEvent(fault);
+            injectAtRandomServer(scheduler.drawElement(enabledFaults));
             scheduleFault();
         });
+    }
+
+    private void injectAtRandomServer(ShardFault fault) {
+        SimulatedShardServer target =
+                scheduler.drawElement(DISK_FAULTS.contains(fault) ? unreliableServers : cluster.getShards());
+        long durationNs = random.nextLong(50_000_000L << random.nextInt(6));
+        cluster.getTrace()
+                .printEvent(
+                        () -> "FAULT " + fault + " at " + target.getHost() + " for " + durationNs / 1_000_000 + " ms");
+        injectFault(fault, target, durationNs);
+        cluster.getTrace().countEvent(fault);
     }
 
     private void injectFault(ShardFault fault, SimulatedShardServer target, long durationNs) {
