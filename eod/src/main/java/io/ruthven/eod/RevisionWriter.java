@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the files that depend only on one pinned cut. It reads the cut and its view from their files, never whole. */
 record RevisionWriter(JobContext context, EndOfDayRequest request, Path directory, EndOfDay endOfDay) {
+    /** An export in key order holds about 300 KB of each slice, and all together get a quarter of the heap. */
+    private static final int HEAP_BYTES_PER_MERGED_SLICE = 1200 << 10;
+
     /** Writes the files that {@code manifest} does not list intact, and lists them. {@code cut} is in its file. */
     void writeFiles(Manifest manifest, Cut cut) throws IOException {
         SplitHistory splits = SplitSidecar.fetchSplits(context.client(), context.awaiter(), cut);
@@ -70,8 +73,9 @@ record RevisionWriter(JobContext context, EndOfDayRequest request, Path director
             slices.collectSlices(new Exports(cut, view, request.formats(), true), manifest);
         } else {
             Exports exports = new Exports(cut, view, request.formats(), false);
-            exports.writeFiles(
-                    manifest, directory, cut.getSlices(), "", Parallelism.ofFiles(exports.countEncodedFiles()));
+            long maxMergeCount = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_MERGED_SLICE / cut.getSliceCount();
+            exports.writeFiles(manifest, directory, cut.getSlices(), "", Parallelism.ofFiles((int)
+                    Math.min(exports.countEncodedFiles(), maxMergeCount)));
         }
     }
 

@@ -122,7 +122,7 @@ final class SliceDirectory {
             throw new EndOfDayException(
                     directory + " has missing or damaged files of slices "
                             + missing.stream().map(SliceRange::toString).collect(Collectors.joining(", "))
-                            + ", so no date was closed; pass --slices with each range and then run eod again, or pass --slices alone");
+                            + ", so no date was closed; pass --slices with each range and then run eod again, or pass --slices alone; all runs need the same --formats");
         }
         addFiles(manifests.values(), manifest);
     }

@@ -55,6 +55,9 @@ class ShardedEndOfDayTest {
                         .getJson();
                 runEndOfDay(unsharded, "one-slice", "--slices").assertExitStatus(0);
                 Files.writeString(directory.resolve("retired.csv"), SampleBook.exportRows(unsharded, directory));
+                runEndOfDay(unsharded, "restated", "--slices").assertExitStatus(0);
+                runEndOfDay(unsharded, "restated", "--slices", "--restate", "--formats=csv")
+                        .assertExitStatus(0);
                 return manifest;
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
@@ -93,6 +96,15 @@ class ShardedEndOfDayTest {
         }
         assertThat(SampleBook.exportRows(sharded, directory))
                 .isEqualTo(Files.readString(directory.resolve("retired.csv")));
+    }
+
+    @Test
+    void restatementMovesTheEarlierSlicesAside() {
+        assertThat(directory.resolve("restated/slices-1")).doesNotExist();
+        assertThat(directory.resolve("restated/revision-1/slices-1/positions-000.parquet"))
+                .hasSameBinaryContentAs(directory.resolve("one-slice/slices-1/positions-000.parquet"));
+        assertThat(directory.resolve("restated/slices-2").toFile().list())
+                .containsExactlyInAnyOrder("manifest-000.json", "positions-000.csv", "trade-date-positions-000.csv");
     }
 
     @Test

@@ -33,6 +33,22 @@ class OutputFileTest {
     }
 
     @Test
+    void linkReplacesTheTargetOrLeavesAFileToWrite() throws IOException {
+        Path original = Files.writeString(directory.resolve("original"), "contents");
+        Path target = Files.writeString(directory.resolve("target"), "previous");
+
+        try (OutputFile file = new OutputFile(target)) {
+            assertThat(file.tryLinkTo(directory)).isFalse();
+            assertThat(file.getTemporaryPath()).isEmptyFile();
+            assertThat(file.tryLinkTo(original)).isTrue();
+            file.commit();
+        }
+
+        assertThat(Files.isSameFile(original, target)).isTrue();
+        assertThat(directory.toFile().list()).containsExactlyInAnyOrder("original", "target");
+    }
+
+    @Test
     void failureDuringBackgroundSyncKeepsThePreviousFile() throws IOException {
         Path target = Files.writeString(directory.resolve("target"), "previous");
 
