@@ -13,5 +13,5 @@ parts for the commands in flight. A repeated pin is still answered, so a job fro
 | A `Failure` with the counts in its text | My first version. The client turns it into `unknown` for the whole frame and drops the text |
 | **An early result at admission** | Chosen |
 
-**Not fixed.** Such a book has no end of day at all; that needs format 2 in extracts. A past cut is not checked before it is logged,
+**Later.** The job now [pins such a book in format 2](../design/end-of-day-by-slice.md). A past cut is not checked before it is logged,
 because the size at its position is known only after the rebuild. It pins and closes nothing, and its download is refused with the counts.
