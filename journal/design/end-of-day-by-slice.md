@@ -45,11 +45,3 @@ Each process scans the later-dated history itself, and the archive of the earlie
 
 One `--where` per member is one pass per member. Open files for all members would need a Parquet row group each, 4 MB. `--split-by` spools the rows
 by value in one pass, and then exports each group like a cut.
-
-## Where the time went
-
-@@TIMES@@
-
-## The fault reproductions on a sharded cluster
-
-@@CASES@@

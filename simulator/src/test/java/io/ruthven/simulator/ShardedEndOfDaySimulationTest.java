@@ -18,12 +18,13 @@ import org.junit.jupiter.api.Test;
 
 /** Runs the production end of day, whole and by slice, on a sharded cluster under faults. The model checks each retirement. */
 class ShardedEndOfDaySimulationTest {
+    private static final int FIRST_SEED = Integer.getInteger("firstSeed", 0);
     private static final int SEED_COUNT = Integer.getInteger("seeds", 2);
 
     @Test
     void archivesAreCompleteAndRowsRetire() {
         boolean hasRetired = false;
-        for (int seed = 0; seed < SEED_COUNT; seed++) {
+        for (int seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
             try {
                 hasRetired |= runSeed(seed);
             } catch (AssertionError | RuntimeException e) {

@@ -18,6 +18,7 @@ import io.ruthven.protocol.command.FreezeDates;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.MarksChunk;
+import io.ruthven.protocol.command.OpeningBatch;
 import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutAccounts;
@@ -355,7 +356,9 @@ public final class ReferenceModel {
     private Result applyBookings(List<? extends Booking> bookings) {
         Result result = bookingModel.applyBookings(bookings);
         if (result.status() == Status.APPLIED) {
-            bookings.forEach(booking -> appliedIds.add(booking.id()));
+            // The history shows each row of a batch as an opening position with the batch's identity.
+            bookings.forEach(booking -> appliedIds.addAll(Collections.nCopies(
+                    booking instanceof OpeningBatch batch ? batch.rows().getRowCount() : 1, booking.id())));
         }
         return result;
     }
