@@ -12,6 +12,7 @@ import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.ChecksumReport;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
@@ -35,6 +36,7 @@ import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.server.security.Principal;
 import io.ruthven.server.security.Role;
 import io.ruthven.server.sequencer.context.ReplicaListener;
+import io.ruthven.server.session.AccessRules;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -131,6 +133,18 @@ class AuthorizationTest {
                     .as("allowed for %s", principal.role())
                     .isEqualTo(roles.contains(principal.role()));
         }
+    }
+
+    /** A shard server and the relay of HTTP ask these rules, and know no condition. */
+    @ParameterizedTest
+    @MethodSource("listRequestsWithOtherRoles")
+    void rulesAloneGiveAnAccountReaderNoAccount(Request request) {
+        Principal limited = new Principal("limited", Role.ACCOUNT_READER);
+
+        assertThat(AccessRules.allowsRequest(limited, request))
+                .isEqualTo(request instanceof Request.GetStatus || request.equals(createRead(Query.Table.INSTRUMENTS)));
+        assertThat(CommandType.Category.values())
+                .noneMatch(category -> AccessRules.allowsCategory(limited.role(), category));
     }
 
     private static Request createRead(Query query) {

@@ -4,6 +4,7 @@ import io.ruthven.cli.framework.ConfigFileCommand;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.UsageException;
+import io.ruthven.server.security.AccountCondition;
 import io.ruthven.server.security.Credential;
 import io.ruthven.server.security.CredentialStore;
 import io.ruthven.server.security.Principal;
@@ -11,6 +12,7 @@ import io.ruthven.server.security.Role;
 import io.ruthven.server.security.SourceSet;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -33,6 +35,9 @@ public final class CredentialCommand {
                 .put("principal", credential.principal().name())
                 .put("role", credential.principal().role())
                 .put("sources", credential.principal().sources())
+                .put(
+                        "where",
+                        String.join(", ", credential.principal().accounts().terms()))
                 .put("fingerprint", credential.fingerprint());
     }
 
@@ -80,11 +85,17 @@ public final class CredentialCommand {
                 names = "--role",
                 paramLabel = "ROLE",
                 required = true,
-                description = "gateway, reader, market_data, administrator, replica, shard or learner.")
+                description = "gateway, reader, account_reader, market_data, administrator, replica, shard or learner.")
         private String role;
 
         @Option(names = "--sources", paramLabel = "LIST", description = "A gateway's sources, such as 1-30,42.")
         private @Nullable String sources;
+
+        @Option(
+                names = "--where",
+                paramLabel = "NAME=VALUE",
+                description = "The accounts that an account_reader may see, by desk or attribute. May be repeated.")
+        private List<String> conditions = new ArrayList<>();
 
         @Override
         JsonObject runWithStore(CredentialStore store) throws IOException {
@@ -93,8 +104,14 @@ public final class CredentialCommand {
 
         private Principal parsePrincipal() {
             try {
+                if (Role.parseName(role) == Role.ACCOUNT_READER && conditions.isEmpty()) {
+                    throw new UsageException("--role account_reader requires --where");
+                }
                 return new Principal(
-                        name, Role.parseName(role), sources == null ? SourceSet.EMPTY : SourceSet.parse(sources));
+                        name,
+                        Role.parseName(role),
+                        sources == null ? SourceSet.EMPTY : SourceSet.parse(sources),
+                        new AccountCondition(conditions));
             } catch (IllegalArgumentException e) {
                 throw new UsageException(String.valueOf(e.getMessage()));
             }

@@ -19,7 +19,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers {@link Query.Fill}, {@link Query.History} and {@link Query.Changes} with one page each, and
@@ -51,7 +53,7 @@ public final class HistoryService {
     /** Runs on the sequencer. */
     public CompletableFuture<byte[]> answer(Query query, StateMachine state, FillHistory history) {
         if (query instanceof Query.Changes changes) {
-            return scanChanges(changes, state, history);
+            return scanChanges(changes, null, state, history);
         }
         if (query instanceof Query.PositionAt time) {
             return findPosition(time.timeMicros(), new TimeSearch(state, history));
@@ -152,7 +154,9 @@ public final class HistoryService {
                         threads);
     }
 
-    private CompletableFuture<byte[]> scanChanges(Query.Changes query, StateMachine state, FillHistory history) {
+    /** Runs on the sequencer. Unless {@code accounts} is null, it selects account IDs on another thread. */
+    public CompletableFuture<byte[]> scanChanges(
+            Query.Changes query, @Nullable IntPredicate accounts, StateMachine state, FillHistory history) {
         if (query.fromPosition() == state.getPosition() + 1) {
             return createEmptyPage(query.fromPosition(), query.fromRecordIndex());
         }
@@ -163,7 +167,7 @@ public final class HistoryService {
         return startScan(
                 range.resumeAt(query.fromPosition(), query.fromRecordIndex()),
                 lastPosition,
-                () -> PageEncoder.Changes.of(query.filter(), query.includesReference()),
+                () -> PageEncoder.Changes.of(query.filter(), query.includesReference(), accounts),
                 true,
                 state,
                 history);

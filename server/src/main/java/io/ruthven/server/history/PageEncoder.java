@@ -11,6 +11,8 @@ import io.ruthven.protocol.history.RowChange;
 import io.ruthven.state.history.HistoryRecord;
 import io.ruthven.state.history.PrincipalExpander;
 import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the records that a {@link PageBuilder} selects. */
 sealed interface PageEncoder {
@@ -64,22 +66,33 @@ sealed interface PageEncoder {
         }
     }
 
-    /** Writes a {@link ChangePage} of the rows that {@code filter} selects. */
+    /** Writes a {@link ChangePage} of the rows that {@code filter} and, unless it is null, {@code accounts} select. */
     record Changes(
             ByteWriter page,
             HistoryFilter filter,
             ChangePage.Encoder encoder,
             ByteReader reader,
-            boolean includesReference)
+            boolean includesReference,
+            @Nullable IntPredicate accounts)
             implements PageEncoder {
-        static Changes of(HistoryFilter filter, boolean includesReference) {
+        static Changes of(HistoryFilter filter, boolean includesReference, @Nullable IntPredicate accounts) {
             ByteWriter page = new ByteWriter();
             return new Changes(
-                    page, filter, new ChangePage.Encoder(page), new ByteReader(new byte[0]), includesReference);
+                    page,
+                    filter,
+                    new ChangePage.Encoder(page),
+                    new ByteReader(new byte[0]),
+                    includesReference,
+                    accounts);
         }
 
         @Override
         public void writeFill(HistoryRecord record) {
+            if (accounts != null
+                    && !accounts.test(reader.wrap(record.getBuffer(), record.getValueOffset(), record.getValueLength())
+                            .readVarInt(Integer.MAX_VALUE))) {
+                return;
+            }
             reader.wrap(record.getBuffer(), record.getKeyOffset(), record.getKeyLength() + record.getValueLength());
             encoder.writeFill(record.getPosition(), reader);
         }
@@ -98,7 +111,7 @@ sealed interface PageEncoder {
                 encoder.writeIfReference(entry.position(), entry.timestampMicros(), entry.command());
             }
             for (RowChange change : entry.changes()) {
-                if (filter.matchesChange(change)) {
+                if (filter.matchesChange(change) && (accounts == null || accounts.test(change.accountId()))) {
                     encoder.writeChange(entry.position(), entry.timestampMicros(), change);
                 }
             }

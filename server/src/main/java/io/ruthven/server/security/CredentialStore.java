@@ -80,6 +80,10 @@ public final class CredentialStore implements Closeable {
         if (!isConfigured(principal)) {
             throw new ConfigException("principal " + principal.name() + " names no configured " + principal.role());
         }
+        if (principal.role() == Role.ACCOUNT_READER
+                && !properties.topology().shards().isEmpty()) {
+            throw new ConfigException("the role account_reader is not supported on a sharded cluster");
+        }
         Credential credential = addCredential(principal, certificateFile);
         if (!principal.role().isServer()) {
             ClusterProperties client = new ClusterProperties(
@@ -157,7 +161,7 @@ public final class CredentialStore implements Closeable {
                         && properties.listAllReplicas().stream().anyMatch(replica -> replica.id() == id);
             case LEARNER -> properties.learners().stream().anyMatch(learner -> learner.getId() == id);
             case SHARD -> properties.topology().shards().stream().anyMatch(shard -> shard.getId() == id);
-            case GATEWAY, READER, ADMINISTRATOR, MARKET_DATA -> true;
+            case GATEWAY, READER, ADMINISTRATOR, MARKET_DATA, ACCOUNT_READER -> true;
         };
     }
 

@@ -4,8 +4,8 @@ import io.ruthven.client.config.CredentialsDirectory;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** An authenticated identity. Only a gateway has {@code sources}; only a server is named {@code replica-K}. */
-public record Principal(String name, Role role, SourceSet sources) {
+/** An authenticated identity. Only a gateway has {@code sources}, and only an account reader {@code accounts}; only a server is named {@code replica-K}. */
+public record Principal(String name, Role role, SourceSet sources, AccountCondition accounts) {
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][\\w.@-]{0,63}");
     private static final Pattern REPLICA_NAME = Pattern.compile("replica-([1-9]\\d{0,2})");
 
@@ -22,6 +22,14 @@ public record Principal(String name, Role role, SourceSet sources) {
             throw new IllegalArgumentException(
                     "principal " + name + ": role gateway requires sources, and no other role has any");
         }
+        if (role != Role.ACCOUNT_READER && !accounts.equals(AccountCondition.NONE)) {
+            throw new IllegalArgumentException(
+                    "principal " + name + ": only role account_reader has a condition on accounts");
+        }
+    }
+
+    public Principal(String name, Role role, SourceSet sources) {
+        this(name, role, sources, AccountCondition.NONE);
     }
 
     public Principal(String name, Role role) {

@@ -39,7 +39,9 @@ public final class PrincipalFile {
             String name = key.substring(0, key.length() - ROLE_SUFFIX.length());
             SourceSet sources =
                     settings.takeOptional(name + ".sources", SourceSet::parse).orElse(SourceSet.EMPTY);
-            Principal principal = new Principal(name, settings.takeRequired(key, Role::parseName), sources);
+            AccountCondition accounts = settings.takeOptional(name + ".where", AccountCondition::parseText)
+                    .orElse(AccountCondition.NONE);
+            Principal principal = new Principal(name, settings.takeRequired(key, Role::parseName), sources, accounts);
             for (String secret : takeList(settings, name + ".tokens")) {
                 credentials.add(Credential.ofToken(principal, new Token(secret)));
             }
@@ -58,6 +60,9 @@ public final class PrincipalFile {
             entries.put(principal.name() + ROLE_SUFFIX, principal.role().toString());
             if (!principal.sources().isEmpty()) {
                 entries.put(principal.name() + ".sources", principal.sources().toString());
+            }
+            if (!principal.accounts().equals(AccountCondition.NONE)) {
+                entries.put(principal.name() + ".where", principal.accounts().formatText());
             }
             Token token = credential.token();
             entries.merge(

@@ -10,7 +10,8 @@ public enum Role {
     GATEWAY,
     READER,
     ADMINISTRATOR,
-    MARKET_DATA;
+    MARKET_DATA,
+    ACCOUNT_READER;
 
     public static Role parseName(String name) {
         for (Role role : values()) {
@@ -18,8 +19,9 @@ public enum Role {
                 return role;
             }
         }
-        throw new IllegalArgumentException("role '" + name
-                + "' is not one of replica, learner, shard, gateway, reader, administrator, market_data");
+        throw new IllegalArgumentException(
+                "role '" + name
+                        + "' is not one of replica, learner, shard, gateway, reader, administrator, market_data, account_reader");
     }
 
     /** Returns whether this is the role of a server, whose principal is named {@code replica-K}. */

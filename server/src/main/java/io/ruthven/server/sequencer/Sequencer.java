@@ -24,6 +24,7 @@ import io.ruthven.server.cut.CutService;
 import io.ruthven.server.feed.FeedService;
 import io.ruthven.server.history.HistoryService;
 import io.ruthven.server.learner.LogFeed;
+import io.ruthven.server.security.AccountCondition;
 import io.ruthven.server.security.ClusterMembership;
 import io.ruthven.server.sequencer.admission.Admission;
 import io.ruthven.server.sequencer.admission.InternalCommandProposer;
@@ -264,8 +265,8 @@ public final class Sequencer {
         return raft.acceptPeer(peerId, connection);
     }
 
-    public void answerRead(Request.Read read, Responder responder) {
-        queries.answerRead(read, responder);
+    public void answerRead(Request.Read read, @Nullable AccountCondition accounts, Responder responder) {
+        queries.answerRead(read, accounts, responder);
     }
 
     /** Answers a request for the status, or an operator's request to Raft. */

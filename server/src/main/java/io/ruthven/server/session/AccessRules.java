@@ -36,6 +36,7 @@ public final class AccessRules {
                     || (role.isReplica() && isRelayedQuery(read.query()))
                     || (role == Role.GATEWAY && isGatewayQuery(principal, read.query()))
                     || (role == Role.MARKET_DATA && isMarketDataQuery(read.query()))
+                    || (role == Role.ACCOUNT_READER && isInstrumentQuery(read.query()))
                     || (role == Role.SHARD && isShardQuery(read.query()));
         }
         if (request instanceof Request.GetCutPart
@@ -120,15 +121,18 @@ public final class AccessRules {
 
     /** What loading marks needs. None of it has an account or a position. */
     private static boolean isMarketDataQuery(Query query) {
+        return isInstrumentQuery(query) || query == Query.Table.SPLITS || query == Query.Table.SUMMARY;
+    }
+
+    /** An account reader's other reads are not allowed here, so no server or relay answers them without its condition. */
+    private static boolean isInstrumentQuery(Query query) {
         return query instanceof Query.Empty
                 || query instanceof Query.LiveMarks
                 || query instanceof Query.SliceMap
                 || (query instanceof Query.Lookup lookup && lookup.filter().table() == Query.Table.INSTRUMENTS)
                 || query == Query.Table.INSTRUMENTS
                 || query == Query.Table.RETIRED_INSTRUMENTS
-                || query == Query.Table.REFERENCE_POSITION
-                || query == Query.Table.SPLITS
-                || query == Query.Table.SUMMARY;
+                || query == Query.Table.REFERENCE_POSITION;
     }
 
     private static boolean isGatewayQuery(Principal gateway, Query query) {

@@ -94,6 +94,11 @@ public abstract class RequestSession implements ConnectionHandler {
 
     protected abstract Principal getPrincipal();
 
+    /** Returns true if it answers {@code request}, which the role alone does not allow, for only the principal's accounts. */
+    protected boolean tryAnswerLimited(Request request, Responder responder) {
+        return false;
+    }
+
     /** Answers a request that the principal's role allows. Any thread may call {@code responder}. */
     protected abstract void routeRequest(Request request, Responder responder);
 
@@ -110,13 +115,13 @@ public abstract class RequestSession implements ConnectionHandler {
 
     void handleRequest(long requestId, Request request, int cost) {
         Principal principal = getPrincipal();
+        Responder responder =
+                (response, onCopied) -> owner.loop.execute(() -> onResponse(requestId, cost, response, onCopied));
         if (request instanceof Request.Ping) {
             completeRequest(requestId, cost, new Response.Done());
         } else if (AccessRules.allowsRequest(principal, request)) {
-            routeRequest(
-                    request,
-                    (response, onCopied) -> owner.loop.execute(() -> onResponse(requestId, cost, response, onCopied)));
-        } else {
+            routeRequest(request, responder);
+        } else if (!tryAnswerLimited(request, responder)) {
             completeRequest(
                     requestId,
                     cost,

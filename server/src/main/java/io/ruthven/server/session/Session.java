@@ -15,10 +15,12 @@ import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.protocol.wire.SubmitHeader;
 import io.ruthven.runtime.Connection;
+import io.ruthven.server.security.AccountCondition;
 import io.ruthven.server.security.Principal;
 import io.ruthven.server.security.Role;
 import io.ruthven.server.sequencer.Sequencer;
 import io.ruthven.server.sequencer.admission.SubmissionPipeline;
+import io.ruthven.server.sequencer.query.LimitedReads;
 import org.jspecify.annotations.Nullable;
 
 /** One client connection of a replica, which also accepts submissions and sends leader notices. */
@@ -218,6 +220,18 @@ final class Session extends RequestSession {
     }
 
     @Override
+    protected boolean tryAnswerLimited(Request request, Responder responder) {
+        if (principal.role() != Role.ACCOUNT_READER
+                || !(request instanceof Request.Read read)
+                || !LimitedReads.canLimit(read.query())) {
+            return false;
+        }
+        AccountCondition accounts = principal.accounts();
+        owner.toSequencer.execute(() -> sequencer.answerRead(read, accounts, responder));
+        return true;
+    }
+
+    @Override
     protected void routeRequest(Request request, Responder responder) {
         if (sequencer.getCutService().tryAnswer(request, responder)) {
             return;
@@ -225,9 +239,9 @@ final class Session extends RequestSession {
         if (request instanceof Request.Read read && read.query() instanceof Query.Sources) {
             Responder filtered =
                     (response, onCopied) -> responder.respond(AccessRules.filterSources(principal, response), onCopied);
-            owner.toSequencer.execute(() -> sequencer.answerRead(read, filtered));
+            owner.toSequencer.execute(() -> sequencer.answerRead(read, null, filtered));
         } else if (request instanceof Request.Read read) {
-            owner.toSequencer.execute(() -> sequencer.answerRead(read, responder));
+            owner.toSequencer.execute(() -> sequencer.answerRead(read, null, responder));
         } else if (request instanceof Request.SubscribeToLog subscribe) {
             sequencer.getLogFeed().addSubscription(subscribe.afterIndex(), owner.loop, responder);
         } else if (request instanceof Request.SubscribeToFeed subscribe) {

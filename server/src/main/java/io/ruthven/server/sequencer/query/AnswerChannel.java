@@ -7,6 +7,7 @@ import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.state.history.HistoryDeletedException;
 import io.ruthven.storage.file.CorruptFileException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** The way from the query workers to the client that awaits the answer at {@code watermark}. */
@@ -32,6 +33,16 @@ record AnswerChannel(Watermark watermark, Responder responder, Executor workers)
     /** Runs {@code onQueued} once the budget for unsent responses counts {@code fragment}. */
     void sendLastFragment(byte[] fragment, Runnable onQueued) {
         responder.respond(new Response.Answer(watermark, true, fragment), onQueued);
+    }
+
+    void sendWhenComplete(CompletableFuture<byte[]> answer) {
+        var unused = answer.whenComplete((bytes, failure) -> {
+            if (failure == null) {
+                sendLastFragment(bytes);
+            } else {
+                responder.respond(RequestFailedException.fromCause(failure).toFailure());
+            }
+        });
     }
 
     void sendLastFragment(byte[] fragment) {

@@ -22,12 +22,12 @@ import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.ReadBarrier;
 import io.ruthven.protocol.wire.ReferenceFilter;
 import io.ruthven.protocol.wire.Request;
-import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Responder;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.UnlistedAction;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.server.history.HistoryService;
+import io.ruthven.server.security.AccountCondition;
 import io.ruthven.server.sequencer.apply.Applier;
 import io.ruthven.server.sequencer.apply.ReadBarriers;
 import io.ruthven.state.StateMachine;
@@ -46,6 +46,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers queries. The sequencer answers a few small position reads per poll itself, which costs it less than waking a
@@ -85,14 +86,18 @@ public final class QueryService {
         this.history = history;
     }
 
-    public void answerRead(Request.Read read, Responder responder) {
+    /** {@code accounts} is null if the principal may see all, and otherwise requires {@link LimitedReads#canLimit}. */
+    public void answerRead(Request.Read read, @Nullable AccountCondition accounts, Responder responder) {
         if (read.query() instanceof Query.Changes changes) {
             barriers.runAfter(
-                    read.barrier(), ErrorCode.UNAVAILABLE, () -> awaitChanges(changes, responder), responder::respond);
+                    read.barrier(),
+                    ErrorCode.UNAVAILABLE,
+                    () -> awaitChanges(changes, accounts, responder),
+                    responder::respond);
         } else if (read.query() instanceof Query.ReadPages pages) {
             scanner.answerPages(pages, responder);
         } else {
-            answerAfterBarrier(read, responder);
+            answerAfterBarrier(read, accounts, responder);
         }
     }
 
@@ -105,20 +110,23 @@ public final class QueryService {
         scanner.handleTimeouts(nowNs);
     }
 
-    private void awaitChanges(Query.Changes query, Responder responder) {
+    private void awaitChanges(Query.Changes query, @Nullable AccountCondition accounts, Responder responder) {
         Watermark applied = applier.getWatermark();
         if (query.fromPosition() == applied.position() + 1) {
             // The second barrier fails the read if the replica has stopped serving in the meantime.
             Request.Read read = new Request.Read(new ReadBarrier(applied, false), query);
-            tailWaiters.addWaiter(applied.position(), () -> answerAfterBarrier(read, responder));
+            tailWaiters.addWaiter(applied.position(), () -> answerAfterBarrier(read, accounts, responder));
         } else {
-            answerQuery(query, responder);
+            answerQuery(query, accounts, responder);
         }
     }
 
-    private void answerAfterBarrier(Request.Read read, Responder responder) {
+    private void answerAfterBarrier(Request.Read read, @Nullable AccountCondition accounts, Responder responder) {
         barriers.runAfter(
-                read.barrier(), ErrorCode.UNAVAILABLE, () -> answerQuery(read.query(), responder), responder::respond);
+                read.barrier(),
+                ErrorCode.UNAVAILABLE,
+                () -> answerQuery(read.query(), accounts, responder),
+                responder::respond);
     }
 
     /** Answers the reads whose barrier has been reached. Called once per poll of the sequencer. */
@@ -128,8 +136,15 @@ public final class QueryService {
         inlineRowBudget = INLINE_ROWS_PER_POLL;
     }
 
-    private void answerQuery(Query query, Responder responder) {
+    private void answerQuery(Query query, @Nullable AccountCondition accounts, Responder responder) {
         AnswerChannel channel = new AnswerChannel(applier.getWatermark(), responder, workers);
+        if (accounts == null || !new LimitedReads(applier, history, scanner).tryAnswer(query, accounts, channel)) {
+            answerWholeQuery(query, channel);
+        }
+    }
+
+    private void answerWholeQuery(Query query, AnswerChannel channel) {
+        Responder responder = channel.responder();
         Consumer<byte[]> onAnswer = channel::sendLastFragment;
         if (query instanceof Query.Lookup lookup
                 && lookup.filter().equals(ReferenceFilter.NUMERIC_ACCOUNTS)
@@ -205,15 +220,7 @@ public final class QueryService {
             channel.runOnWorker(() -> onAnswer.accept(
                     new CutListing(cuts).readPage(page, oldestPosition).toBytes()));
         } else {
-            var unused = history.answer(query, applier.getState(), applier.getHistory())
-                    .whenComplete((answer, failure) -> {
-                        if (failure == null) {
-                            onAnswer.accept(answer);
-                        } else {
-                            responder.respond(
-                                    RequestFailedException.fromCause(failure).toFailure());
-                        }
-                    });
+            channel.sendWhenComplete(history.answer(query, applier.getState(), applier.getHistory()));
         }
     }
 

@@ -26,12 +26,16 @@ final class ReferenceQueries {
     /** Returns the failure of a read that names something undefined, whose empty answer would look like a flat position. */
     static Response.@Nullable Failure checkDefined(Query.Positions query, ReferenceCatalog reference) {
         if (query.accountId() != 0 && !reference.hasAccount(query.accountId())) {
-            return new Response.Failure(ErrorCode.NOT_FOUND, "account " + query.accountId() + " is not defined");
+            return createUndefinedAccount(query.accountId());
         }
         if (query.instrumentId() != 0 && !reference.hasInstrument(query.instrumentId())) {
             return new Response.Failure(ErrorCode.NOT_FOUND, "instrument " + query.instrumentId() + " is not defined");
         }
         return null;
+    }
+
+    static Response.Failure createUndefinedAccount(int accountId) {
+        return new Response.Failure(ErrorCode.NOT_FOUND, "account " + accountId + " is not defined");
     }
 
     static void sendLiveMarks(StateMachine state, AnswerChannel channel) {
