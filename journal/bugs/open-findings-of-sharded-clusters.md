@@ -1,6 +1,6 @@
 # Four open findings of sharded clusters
 
-No product code changed. `ShardKnownIssuesTest` and `StateKnownIssuesTest` have the expected failures.
+No product code changed at the time. [Waits for rows](waits-for-rows.md) and [verified reads](../design/verified-reads.md) have the later fixes, and the cause of the gaps.
 
 ## Gaps of 17 s and 23 s in the fault check
 
