@@ -29,7 +29,19 @@ A snapshot uses the same check: a copy states its summary only after it. That ch
 - A name lookup now applies the buffered changes of every slice, as a desk read does.
 - A replica adds up 256 buckets once per log entry. That was not measured by itself.
 
-MEASUREMENTS
+Medians in milliseconds of three alternating runs of 146097ba and a0e62db6, with 3 voters and 3 shard servers on 8 shared cores, at a load average of 90 to 150. So only the
+direction is reliable. Reads are `ReadBenchmark` with 20,000 accounts. Snapshots are `bench --workers 2 --live-book` with 100,000 rows at 10,000 fills/s, all verified.
+
+| Read | Before | After |
+| --- | --- | --- |
+| Account, at a verified position | 0.57, 0.48, 0.39 | 0.62, 0.43, 0.58 |
+| A fill, then its account | 4.2, 5.1, 3.4 | 5.5, 5.5, 5.4 |
+| 10,000 accounts at once | 102, 136, 103 | 107, 104, 219 |
+| Account by name | 9.2, 12.0, 7.4 | 14.1, 13.7, 12.4 |
+| Desk | 18, 22, 12 | 16, 20, 27 |
+| Snapshot | 105, 63, 51 | 112, 86, 54 |
+
+A read of a new position gains one round trip. Many account reads beside a high rate of fills were not measured.
 
 ## What it does not cover
 
