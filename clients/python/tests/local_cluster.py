@@ -3,13 +3,25 @@
 import json
 import os
 import re
+import signal
 import subprocess
-from collections.abc import Iterable, Iterator
+import time
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 LAUNCHER = Path(__file__).parents[3] / "bin" / "ruthven"
+_TIMEOUT_S = 120
+_T = TypeVar("_T")
+
+
+def _wait_for_value(description: str, read_value: Callable[[], _T | None]) -> _T:
+    deadline = time.monotonic() + _TIMEOUT_S
+    while (value := read_value()) is None:
+        assert time.monotonic() < deadline, f"no {description} after {_TIMEOUT_S} s"
+        time.sleep(0.01)
+    return value
 
 
 class LocalCluster:
@@ -41,8 +53,17 @@ class LocalCluster:
         file.write_text("".join(line for line in lines if not re.match(rf"replica\.(?!{replica_id}\.)", line)))
         return file
 
+    def wait_for_leader(self) -> int:
+        """The status names no leader during an election."""
+        return int(_wait_for_value("leader", lambda: self.run_command("status")["leader"]))
+
     def send_signal(self, replica_id: int, signal_number: int) -> None:
-        os.kill(int((self.directory / f"replica-{replica_id}.pid").read_text()), signal_number)
+        """Waits for the effect of SIGSTOP, because all threads run until one of them has received the signal."""
+        process_id = int((self.directory / f"replica-{replica_id}.pid").read_text())
+        os.kill(process_id, signal_number)
+        if signal_number == signal.SIGSTOP:
+            status_file = Path(f"/proc/{process_id}/status")
+            _wait_for_value(f"stop of replica {replica_id}", lambda: re.search(r"State:\tT", status_file.read_text()))
 
 
 @contextmanager

@@ -65,7 +65,7 @@ def test_book_equals_a_cut_after_failover(cluster: LocalCluster) -> None:
         book = LiveBook(client, first_cut)
         cluster.load_fills(f"c{index},3,{index % 2 + 1},1,2" for index in range(60_000))
         assert book.advance() >= first_cut.position + 60_000
-        cluster.send_signal(cluster.run_command("status")["leader"], signal.SIGKILL)
+        cluster.send_signal(cluster.wait_for_leader(), signal.SIGKILL)
         cluster.load_fills(["d,3,1,-30000,3"])
         book.verify(client.create_cut())
         book.reload(first_cut)

@@ -34,7 +34,7 @@ def test_continues_after_leader_fault(cluster: LocalCluster, fault: int, account
     cluster.load_fills([f"f{account_id},{account_id},1,10,1.5"])
     with Client(cluster.config_file) as client:
         before = client.create_cut(request_id=f"before-{account_id}")
-        leader_id = cluster.run_command("status")["leader"]
+        leader_id = cluster.wait_for_leader()
         cluster.send_signal(leader_id, fault)
         try:
             read = client.read_positions(account_id)

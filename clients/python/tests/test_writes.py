@@ -260,7 +260,7 @@ def test_fills_apply_once_and_in_order_through_a_failover(
     cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch, fault: int, account_id: int
 ) -> None:
     # The client knows only the replica that fails.
-    leader_id = cluster.run_command("status")["leader"]
+    leader_id = cluster.wait_for_leader()
     config_file = cluster.write_config_of(leader_id)
     get_response = HTTPConnection.getresponse
     send_request = HTTPConnection.request
