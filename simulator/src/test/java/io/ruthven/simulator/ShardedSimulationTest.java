@@ -8,7 +8,8 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class ShardedSimulationTest {
-    private static final int SEED_COUNT = Math.max(24, ShardFault.values().length);
+    /** A third of the seeds delete history, and so confine the faults of disks to one failure domain. */
+    private static final int SEED_COUNT = Math.max(36, ShardFault.values().length);
 
     @Test
     void fixedSeedsPassAndReachEveryShardFault() throws InterruptedException {

@@ -116,6 +116,27 @@ class AttemptOrderTest {
         assertThat(cluster.getModel().isValidResult(laterFill, retry)).isFalse();
     }
 
+    /** An account has no identity that reveals its retry, and applying it again would undo the later update. */
+    @Test
+    void retryOfAnUpdateOfVersion1IsUnknownAfterTheUpgrade() {
+        cluster.getReplicas().forEach(replica -> replica.restartWithVersion(1));
+        bootstrapCluster();
+        Command early = new PutAccount(new Account(1, "early", ""));
+        assertThat(submitAndAwait(1, 0, early).status()).isEqualTo(Status.APPLIED);
+        cluster.getReplicas().forEach(replica -> replica.restartWithVersion(StateMachine.VERSION));
+        cluster.runFor(Duration.ofSeconds(3));
+        leader = cluster.findLeader().orElseThrow();
+        Command later = new PutAccount(new Account(1, "later", ""));
+        assertThat(submitAndAwait(1, 1, later).status()).isEqualTo(Status.APPLIED);
+
+        Result retry = submitAndAwait(2, 0, early);
+
+        assertThat(retry).isEqualTo(Result.ofUnknown(Reason.OUT_OF_ORDER));
+        assertThat(cluster.getModel().isValidResult(early, retry)).isTrue();
+        assertThat(submitAndAwait(2, 1, later)).matches(Result::isSuccess);
+        assertThat(cluster.getModel().isValidResult(later, retry)).isFalse();
+    }
+
     private Result submitAndAwait(long attempt, long sequence, Command command) {
         Response response = cluster.awaitResult(
                 new LeaderSession().submitCommand(new ClientSequence(1, sequence, 0), attempt, command));
