@@ -2,29 +2,32 @@ package io.ruthven.state.booking.staging;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
-import io.ruthven.rows.collection.KeyIndexer;
 import io.ruthven.state.history.PagedBytes;
 import io.ruthven.state.history.StagedChange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The encoded {@link StagedChange}s of each account, without an object for any. Replaced changes are not freed. */
 final class ChangeStore {
     private static final long NO_ADDRESS = -1;
 
-    private final KeyIndexer accountIndexes;
+    
     private final PagedBytes nodes = new PagedBytes();
     private final ByteWriter encoded = new ByteWriter();
     private final ByteWriter node = new ByteWriter();
 
-    /** By account index, the newest node. A node is the address of its predecessor, and length-prefixed changes. */
+    /** The accounts that were first stored in ascending order, as nearly all are. */
+    private int[] sortedIds = new int[1];
+
+    /** The newest node of each. A node is the address of its predecessor, and length-prefixed changes. */
     private long[] addresses = new long[1];
 
-    ChangeStore(long hashSeed) {
-        accountIndexes = new KeyIndexer(hashSeed);
-    }
+    private int sortedCount;
+    private final Map<Integer, Long> otherAddresses = new HashMap<>();
 
     /** Returns whether the account has ever been stored, even without a change. */
     boolean hasAccount(int accountId) {
@@ -70,8 +73,33 @@ final class ChangeStore {
     }
 
     private long findAddress(int accountId) {
-        int index = accountIndexes.findIndex(accountId);
-        return index == KeyIndexer.NO_INDEX ? NO_ADDRESS : addresses[index];
+        if (isAboveAll(accountId)) {
+            return NO_ADDRESS;
+        }
+        int index = Arrays.binarySearch(sortedIds, 0, sortedCount, accountId);
+        return index >= 0 ? addresses[index] : otherAddresses.getOrDefault(accountId, NO_ADDRESS);
+    }
+
+    private void setAddress(int accountId, long address) {
+        if (isAboveAll(accountId)) {
+            if (sortedCount == sortedIds.length) {
+                sortedIds = Arrays.copyOf(sortedIds, 2 * sortedCount);
+                addresses = Arrays.copyOf(addresses, 2 * sortedCount);
+            }
+            sortedIds[sortedCount] = accountId;
+            addresses[sortedCount++] = address;
+            return;
+        }
+        int index = Arrays.binarySearch(sortedIds, 0, sortedCount, accountId);
+        if (index >= 0) {
+            addresses[index] = address;
+        } else {
+            otherAddresses.put(accountId, address);
+        }
+    }
+
+    private boolean isAboveAll(int accountId) {
+        return sortedCount == 0 || accountId > sortedIds[sortedCount - 1];
     }
 
     private void addNode(int accountId, long previousAddress, List<StagedChange> changes) {
@@ -79,10 +107,6 @@ final class ChangeStore {
         changes.forEach(change -> change.encode(encoded));
         node.clear();
         node.writeSignedVarLong(previousAddress).writeVarLong(encoded.getLength());
-        int index = accountIndexes.addKey(accountId);
-        if (index == addresses.length) {
-            addresses = Arrays.copyOf(addresses, 2 * index);
-        }
-        addresses[index] = nodes.addBytes(node.writeRaw(encoded.getArray(), 0, encoded.getLength()));
-    }
+        setAddress(accountId, nodes.addBytes(node.writeRaw(encoded.getArray(), 0, encoded.getLength())));
+}
 }

@@ -2,6 +2,7 @@ package io.ruthven.state.booking.staging;
 
 import io.ruthven.protocol.command.RowValue;
 import io.ruthven.protocol.cut.RowKey;
+import io.ruthven.protocol.slice.Slices;
 import io.ruthven.rows.position.Balance;
 import io.ruthven.rows.position.PagePool;
 import io.ruthven.rows.position.RowChangeSink;
@@ -12,7 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A private copy of the rows of a plan's instruments, which follows the history and notes the accounts that change. */
 final class PlanRows extends RowChangeSink {
-    private final RowTable table = new RowTable(new PagePool());
+    private final PagePool pool = new PagePool();
+
+    /** Shard servers report slice after slice. With a table per bucket, that appends instead of inserting into every page. */
+    private final @Nullable RowTable[] tables = new RowTable[Slices.BUCKET_COUNT];
+
     private final int instrumentId;
     private final int otherInstrumentId;
     private AccountIds changedAccountIds = new AccountIds();
@@ -34,7 +39,8 @@ final class PlanRows extends RowChangeSink {
 
     @Nullable
     Balance findBalance(int accountId, int rowInstrumentId) {
-        return table.findBalance(RowKey.pack(accountId, rowInstrumentId));
+        long key = RowKey.pack(accountId, rowInstrumentId);
+return getTable(key).findBalance(key);
     }
 
     /** Returns a date that no row of the action's instrument exceeds. */
@@ -52,7 +58,7 @@ final class PlanRows extends RowChangeSink {
     @Override
     public void addDelta(long key, int tradeDate, int scales, long quantity, long cashHigh, long cashLow) {
         if (selectRow(key)) {
-            table.addDelta(key, tradeDate, 0, quantity, cashHigh, cashLow);
+            getTable(key).addDelta(key, tradeDate, 0, quantity, cashHigh, cashLow);
             if (RowKey.getInstrumentId(key) == instrumentId) {
                 lastEpochDay = Math.max(lastEpochDay, RowDates.getEpochDay(tradeDate));
             }
@@ -62,15 +68,25 @@ final class PlanRows extends RowChangeSink {
     @Override
     public void removeRow(long key) {
         if (selectRow(key)) {
-            table.removeRow(key);
+            getTable(key).removeRow(key);
         }
     }
 
     @Override
     public void clearOpening(long key, int epochDay) {
         if (selectRow(key)) {
-            table.clearOpening(key, epochDay);
+            getTable(key).clearOpening(key, epochDay);
         }
+    }
+
+    private RowTable getTable(long key) {
+        int bucket = Slices.getBucket(RowKey.getAccountId(key));
+        RowTable table = tables[bucket];
+        if (table == null) {
+            table = new RowTable(pool);
+            tables[bucket] = table;
+        }
+        return table;
     }
 
     /** Returns whether the plan has the row's instrument, and if so notes the account as changed. */

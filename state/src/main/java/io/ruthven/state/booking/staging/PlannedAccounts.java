@@ -22,7 +22,7 @@ final class PlannedAccounts {
     private final Catalogs catalogs;
     private final AccountRule rule;
     private final PlanRows rows;
-    private final ChangeStore store;
+    private final ChangeStore store = new ChangeStore();
     private final Map<Integer, List<Long>> unloggedLargeKeys = new HashMap<>();
     private AccountIds unloggedIds = new AccountIds();
 
@@ -37,14 +37,13 @@ final class PlannedAccounts {
             PlanTerms terms,
             Catalogs catalogs,
             AccountRule rule,
-            PlanRows rows,
-            ChangeStore store) {
+            PlanRows rows) {
         this.subject = subject;
         this.terms = terms;
         this.catalogs = catalogs;
         this.rule = rule;
         this.rows = rows;
-        this.store = store;
+        
     }
 
     /** Plans the accounts whose rows have changed. Requires that no part remains. */

@@ -151,19 +151,18 @@ public final class StagedPlan {
 
         /** {@code catalogs} is a copy that has the {@link #terms}. */
         Progress(Catalogs catalogs) {
-            long hashSeed =
-                    Objects.requireNonNull(catalogs.getLog().getGenesis()).hashSeed();
+            
             CorporateAction action = subject.action();
             if (subject.booking() instanceof Reversal reversal) {
                 BookedAction<?> reversed =
                         new BookedAction<>(subject.reversedPosition(), subject.reversedPosition(), action);
                 ReversalPlan plan = new ReversalPlan(reversal, reversed, StagedChange.OWN_POSITION, catalogs);
-                rule = new AccountRule.OfReversal(subject, terms, plan, new ChangeStore(hashSeed));
+                rule = new AccountRule.OfReversal(subject, terms, plan, new ChangeStore());
             } else {
                 CorporateActionPlan plan = new CorporateActionPlan(action, StagedChange.OWN_POSITION, catalogs);
                 rule = new AccountRule.OfAction(action, plan, new LaterQuantities());
             }
-            accounts = new PlannedAccounts(subject, terms, catalogs, rule, rows, new ChangeStore(hashSeed));
+            accounts = new PlannedAccounts(subject, terms, catalogs, rule, rows);
         }
 
         /** Only the first round has {@code earlierHistory}, which ends at {@code lastPosition}. */
