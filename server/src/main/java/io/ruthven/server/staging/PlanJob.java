@@ -28,7 +28,7 @@ final class PlanJob {
     /** The changes during a round of this length take the next one far less. */
     private static final long SHORT_ROUND_NS = 20_000_000;
 
-    /** After this many rounds that were not the shortest so far, the plan cannot catch up unless admission is held. */
+    /** After this many long rounds that were not the shortest so far, the plan cannot catch up unless admission is held. */
     private static final int MAX_SLOW_ROUND_COUNT = 8;
 
     /** Bounds the reported rows that wait for the worker. */
@@ -129,6 +129,10 @@ final class PlanJob {
 
     /** Does what the worker's last task allows. */
     void advancePlan(long nowNs) {
+        if (isRoundOpen && nowNs - roundStartNs > SHORT_ROUND_NS && slowRoundCount < MAX_SLOW_ROUND_COUNT) {
+            // A round can be long after short ones: the one that ends a plan's failures logs every account.
+            isNearlyCurrent = false;
+        }
         if (queuedTaskCount > 0 || hasFailed || findIncompleteScan() != null || !parts.proposeParts(nowNs)) {
             return;
         }
@@ -182,7 +186,11 @@ final class PlanJob {
 
     private void finishRound(long durationNs) {
         isRoundOpen = false;
-        slowRoundCount += durationNs < shortestRoundNs ? 0 : 1;
+        if (durationNs <= SHORT_ROUND_NS) {
+            slowRoundCount = 0;
+        } else if (durationNs >= shortestRoundNs) {
+            slowRoundCount++;
+        }
         shortestRoundNs = Math.min(shortestRoundNs, durationNs);
         isNearlyCurrent = durationNs <= SHORT_ROUND_NS || slowRoundCount >= MAX_SLOW_ROUND_COUNT;
     }
