@@ -205,6 +205,7 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
     @Override
     public CompletableFuture<Void> seal(long position) {
         FillHistory.validateRecord(position, log.getMinNextPosition(), 0, 0);
+        expansions.releaseRecords();
         index.freezeMemtable();
         IndexFileWriter writer = indexFileWriter;
         CompletableFuture<Void> durable = new CompletableFuture<>();

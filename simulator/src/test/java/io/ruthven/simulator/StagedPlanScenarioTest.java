@@ -12,10 +12,12 @@ import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
+import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.command.Status;
+import io.ruthven.server.sequencer.apply.HeapBudget;
 import io.ruthven.simulator.cluster.SimulatedClient;
 import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedReplica;
@@ -140,6 +142,25 @@ class StagedPlanScenarioTest {
 
         assertThat(cluster.awaitResult(action).position()).isLessThan(checkpoint.position());
         assertThat(countParts()).isEqualTo(HOLDER_COUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void planThatExceedsTheHeapIsRefusedWithoutAnElection(boolean isSharded) {
+        startCluster(isSharded);
+        SimulatedReplica leader = getLeader();
+        leader.setHeapBudget(new HeapBudget(() -> 1000, 1 << 30));
+        SimulatedClient operator = cluster.startClient(ClientSettings.DEFAULT.withTimeout(Duration.ofSeconds(2)));
+
+        Result refused = cluster.awaitResult(operator.submitCommand(split));
+
+        assertThat(refused).isEqualTo(Result.ofUnknown(Reason.MEMORY_FULL));
+        assertThat(countParts()).isZero();
+        assertThat(cluster.awaitResult(gateway.submitCommand(createFill(0))).status())
+                .isEqualTo(Status.APPLIED);
+        assertThat(getLeader()).isEqualTo(leader);
+        leader.setHeapBudget(HeapBudget.UNLIMITED);
+        assertThat(scenario.submitCommand(split).status()).isEqualTo(Status.APPLIED);
     }
 
     @Test

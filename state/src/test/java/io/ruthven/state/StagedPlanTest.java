@@ -89,6 +89,21 @@ class StagedPlanTest {
         assertThat(plan.isValid()).isFalse();
     }
 
+    @Test
+    void planOnlyCountsTheRowsBeyondItsHeapLimit() {
+        addHolders(1000, 3);
+        PlanFactory factory = state.machine.createPlanFactory();
+        StagedPlan plan = factory.createPlan(factory.findSubject(SPLIT).join().orElseThrow());
+        plan.limitHeap(1000);
+
+        try (PositionSnapshot snapshot =
+                state.machine.getPositions().takeSnapshot().join()) {
+            plan.addSnapshot(snapshot);
+        }
+
+        assertThat(plan.getRequiredHeapBytes()).isEqualTo(110_000);
+    }
+
     /** The allocations stand for the time of the sequencer, which records each account that loses a row. */
     @Tag("known-issue")
     @Test

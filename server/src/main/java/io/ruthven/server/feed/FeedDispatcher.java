@@ -169,9 +169,11 @@ final class FeedDispatcher {
         }
     }
 
+    /** Expanding a large staged plan takes seconds, during which this thread must go on sending heartbeats. */
     private static boolean isLate(Subscriber subscriber, FeedSource current) {
-        return current.position() - subscriber.getOffset().position()
-                >= subscriber.getDensity().getTailPositionCount();
+        return subscriber.getOffset().position() <= current.largePlanPosition()
+                || current.position() - subscriber.getOffset().position()
+                        >= subscriber.getDensity().getTailPositionCount();
     }
 
     /**

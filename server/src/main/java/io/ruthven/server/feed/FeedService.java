@@ -162,7 +162,12 @@ public final class FeedService {
                     .orElse(0);
         }
         publishedPosition = log.getPosition();
-        return new FeedSource(applier.getHistory(), publishedPosition, log::getTermAt, cutPosition);
+        return new FeedSource(
+                applier.getHistory(),
+                publishedPosition,
+                log::getTermAt,
+                cutPosition,
+                applier.getState().getStaging().getLastLargePosition());
     }
 
     private void scheduleHeartbeat() {

@@ -1,11 +1,15 @@
 package io.ruthven.server.staging;
 
 import io.ruthven.consensus.ReplicatedLog;
+import io.ruthven.protocol.command.Retirement;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.server.sequencer.apply.Applier;
 import io.ruthven.server.watch.InstrumentScan;
 import io.ruthven.server.watch.WatchCoordinator;
 import io.ruthven.state.booking.staging.PlanSubject;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,14 +35,10 @@ public final class ActionStager {
     /** Beyond this, the commit no longer waits for the snapshots that would delay its apply. */
     private static final long SNAPSHOT_TIMEOUT_NS = 30_000_000_000L;
 
-    /** The answer to {@link #requestCommit}. */
-    public enum Progress {
-        PLANNING,
-        /** The outcome is proposed, and the booking must start the next entry. */
-        COMMITTED,
-        /** Too few copies have reported the rows. */
-        UNAVAILABLE
-    }
+    /** A refusal answers the resends for this long. The heap's figure may then show memory that was freed. */
+    private static final long REFUSAL_INTERVAL_NS = 5_000_000_000L;
+
+    private record Refusal(PlanSubject subject, Failure failure, long endNs) {}
 
     private final StagingEnvironment environment;
     private final ReplicatedLog raft;
@@ -46,6 +46,7 @@ public final class ActionStager {
     private final WatchCoordinator watches;
     private @Nullable Executor worker;
     private @Nullable PlanJob job;
+    private @Nullable Refusal refusal;
     private long nowNs;
     private long startNs;
     private long requestNs;
@@ -84,29 +85,42 @@ public final class ActionStager {
      * Starts or continues the plan of the first command of a connection.
      *
      * @param hasOpenEntry whether admitted commands have yet to be proposed
+     * @param onRefusal receives why the command cannot be planned now
+     * @return whether the outcome is proposed, so that the booking must start the next entry
      */
-    public Progress requestCommit(PlanSubject subject, boolean hasOpenEntry) {
+    public boolean requestCommit(PlanSubject subject, boolean hasOpenEntry, Consumer<Failure> onRefusal) {
+        if (refusal != null && refusal.subject.equals(subject) && nowNs - refusal.endNs < 0) {
+            onRefusal.accept(refusal.failure);
+            return false;
+        }
         if (job != null && !job.subject.equals(subject)) {
             if (nowNs - requestNs <= PREEMPTION_TIMEOUT_NS) {
-                return Progress.PLANNING;
+                return false;
             }
             discardJob();
         }
         requestNs = nowNs;
         InstrumentScan scan = job == null ? null : job.findIncompleteScan();
-        if (scan != null && nowNs - scan.getLastReportNs() >= scanTimeoutNs) {
-            if (scanTimeoutNs == MAX_SCAN_TIMEOUT_NS) {
-                discardJob();
-                return Progress.UNAVAILABLE;
-            }
+        boolean isScanLate = scan != null && nowNs - scan.getLastReportNs() >= scanTimeoutNs;
+        Failure failure = job == null ? null : job.findRefusal();
+        if (failure != null) {
+            discardJob();
+            refusal = new Refusal(subject, failure, nowNs + REFUSAL_INTERVAL_NS);
+            onRefusal.accept(failure);
+        } else if (isScanLate && scanTimeoutNs == MAX_SCAN_TIMEOUT_NS) {
+            discardJob();
+            onRefusal.accept(new Failure(
+                    ErrorCode.UNAVAILABLE,
+                    "two copies of every slice have not reported the instrument's rows within 60 s"));
+        } else if (isScanLate) {
             scanTimeoutNs *= 2;
             startJob(subject);
         } else if (job == null || (job.hasFailed() && nowNs - startNs >= RESTART_INTERVAL_NS)) {
             startJob(subject);
-        } else if (tryCommit(job, hasOpenEntry)) {
-            return Progress.COMMITTED;
+        } else {
+            return tryCommit(job, hasOpenEntry);
         }
-        return Progress.PLANNING;
+        return false;
     }
 
     /** Returns whether no other command may be admitted, which lasts for about one commit. */
@@ -157,7 +171,10 @@ public final class ActionStager {
             worker = environment.platform().startWorkerPool("plan", 1);
         }
         watches.cancelScan();
-        job = new PlanJob(subject, environment, worker, raft, applier.getState(), nowNs);
+        // A retirement frees memory, so it may use the reserve.
+        long heapBytes = Math.max(
+                environment.getMinHeapBytes(), applier.getFreeHeapBytes(subject.booking() instanceof Retirement));
+        job = new PlanJob(subject, environment, worker, raft, applier.getState(), heapBytes, nowNs);
         job.readRows(watches);
         startNs = nowNs;
         throttledSinceNs = nowNs;

@@ -2,6 +2,8 @@ package io.ruthven.server.staging;
 
 import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.protocol.command.CommitAction;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.server.sequencer.apply.EntryPayload;
 import io.ruthven.server.watch.InstrumentScan;
 import io.ruthven.server.watch.WatchCoordinator;
@@ -44,10 +46,12 @@ final class PlanJob {
     private final StagedPlan plan;
     private final PartProposer parts;
     private final long startNs;
+    private final long maxHeapBytes;
     private @Nullable InstrumentScan scan;
     private int queuedTaskCount;
     private boolean isReadingSnapshot;
     private boolean hasFailed;
+    private @Nullable Failure refusal;
 
     private int roundCount;
     private boolean isRoundOpen;
@@ -63,7 +67,9 @@ final class PlanJob {
             Executor worker,
             ReplicatedLog raft,
             StateMachine state,
+            long maxHeapBytes,
             long nowNs) {
+        this.maxHeapBytes = maxHeapBytes;
         this.subject = subject;
         this.environment = environment;
         this.worker = worker;
@@ -71,6 +77,7 @@ final class PlanJob {
         this.state = state;
         term = raft.getTerm();
         plan = state.createPlanFactory().createPlan(subject);
+        plan.limitHeap(maxHeapBytes);
         parts = new PartProposer(raft, plan, environment.getPartBytes(), nowNs);
         startNs = nowNs;
     }
@@ -127,6 +134,12 @@ final class PlanJob {
         return hasFailed;
     }
 
+    /** Returns why the job has failed if a new one would fail too, and otherwise null. */
+    @Nullable
+    Failure findRefusal() {
+        return refusal;
+    }
+
     /** Does what the worker's last task allows. */
     void advancePlan(long nowNs) {
         if (isRoundOpen && nowNs - roundStartNs > SHORT_ROUND_NS && slowRoundCount < MAX_SLOW_ROUND_COUNT) {
@@ -134,6 +147,10 @@ final class PlanJob {
             isNearlyCurrent = false;
         }
         if (queuedTaskCount > 0 || hasFailed || findIncompleteScan() != null || !parts.proposeParts(nowNs)) {
+            return;
+        }
+        if (plan.getRequiredHeapBytes() > maxHeapBytes) {
+            refusePlan();
             return;
         }
         if (scan != null) {
@@ -174,6 +191,15 @@ final class PlanJob {
                 roundCount,
                 commit.partCount());
         return raft.propose(EntryPayload.encodeInternal(commit));
+    }
+
+    /** Exceeding the heap would stop the fills, and end the term of each leader that tried. */
+    private void refusePlan() {
+        String message = "planning " + subject.booking().id() + " needs about " + (plan.getRequiredHeapBytes() >> 20)
+                + " MiB of the leader's heap, and " + (maxHeapBytes >> 20) + " MiB are free";
+        LOG.warn("Refusing a command: {}", message);
+        refusal = new Failure(ErrorCode.MEMORY_FULL, message);
+        hasFailed = true;
     }
 
     private Runnable startRound(long nowNs) {

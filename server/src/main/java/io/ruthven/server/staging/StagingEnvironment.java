@@ -14,8 +14,15 @@ public record StagingEnvironment(Platform platform, Executor sequencer, int maxI
 
     private static final int PART_BYTES_PER_ROW = 8;
 
+    private static final int MIN_HEAP_BYTES_PER_ROW = 4 << 10;
+
     public long getMaxInlinePositionCount() {
         return (long) POSITIONS_PER_ROW * maxInlineRowCount;
+    }
+
+    /** Returns the heap that a plan may take however little is free. */
+    long getMinHeapBytes() {
+        return (long) MIN_HEAP_BYTES_PER_ROW * maxInlineRowCount;
     }
 
     int getPartBytes() {

@@ -67,6 +67,7 @@ class FeedDispatcherTest {
     private final List<TestSubscriber> subscribers = new ArrayList<>();
     private final List<Long> cutPositions = new ArrayList<>();
     private long nowNs;
+    private long largePlanPosition;
     private final FeedDispatcher dispatcher = new FeedDispatcher(
             LIMITS,
             new ChunkCache(LIMITS),
@@ -152,6 +153,23 @@ class FeedDispatcherTest {
 
         subscribers.forEach(TestSubscriber::assertIsComplete);
         assertThat(scannedPositionCount).isLessThan(state.getPosition() * 3 / 2);
+    }
+
+    @Test
+    void onlyScanThreadsReadALargeStagedPlan() {
+        TestSubscriber server = subscribe(state.getPosition(), 1, List.of(0));
+        runUntilIdle();
+        applyFills(1);
+        largePlanPosition = state.getPosition();
+        applyFills(3);
+        long previousCount = scannedPositionCount;
+
+        dispatcher.publishSource(captureSource());
+        runUntilIdle(false);
+
+        assertThat(scannedPositionCount).isEqualTo(previousCount);
+        runUntilIdle();
+        server.assertIsComplete();
     }
 
     @Test
@@ -295,7 +313,8 @@ class FeedDispatcherTest {
                 history,
                 state.getPosition(),
                 state.getLog()::getTermAt,
-                cutPositions.stream().reduce(0L, Math::max));
+                cutPositions.stream().reduce(0L, Math::max),
+                largePlanPosition);
     }
 
     private void runUntilIdle() {

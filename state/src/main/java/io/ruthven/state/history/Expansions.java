@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Turns the {@link StagedBooking}s of one history into the records for which they stand. Thread-safe.
  *
  * <p>A paged reader opens the same position hundreds of times, and the feed and the change streams open it together. So
- * the last large expansion stays until the garbage collector finds it unused.
+ * the last large expansion stays until a reader has reached its end or the segment is sealed, and then until the garbage
+ * collector finds it unused.
  */
 public final class Expansions {
     /** Smaller expansions are not cached, so that the disk reads of a simulation do not depend on the collector. */
@@ -23,6 +24,9 @@ public final class Expansions {
     private WeakReference<@Nullable PagedBytes> cachedRecords = new WeakReference<>(null);
     private long cachedPosition;
 
+    @SuppressWarnings("UnusedVariable") // Only the garbage collector reads it.
+    private volatile @Nullable PagedBytes retainedRecords;
+
     /** {@code storedCursors} returns the unexpanded records of an inclusive range of positions. */
     public Expansions(BiFunction<Long, Long, List<HistoryCursor>> storedCursors) {
         this.storedCursors = storedCursors;
@@ -31,6 +35,11 @@ public final class Expansions {
     /** Wraps {@code stored}. Unless {@code instrumentId} is 0, plans without a change of it are omitted. */
     public HistoryCursor expandCursor(HistoryCursor stored, int instrumentId) {
         return new ExpandingCursor(stored, instrumentId, this);
+    }
+
+    /** Lets the garbage collector take an expansion that its readers may have abandoned. Never blocks. */
+    public void releaseRecords() {
+        retainedRecords = null;
     }
 
     /** Blocks to read the history from the first part of the plan on. */
@@ -45,6 +54,7 @@ public final class Expansions {
             public @Nullable HistoryRecord readNext() {
                 while (!page.hasRemaining()) {
                     if (nextPageIndex == records.getPageCount()) {
+                        releaseRecords();
                         return null;
                     }
                     page = records.openPage(nextPageIndex++);
@@ -62,6 +72,7 @@ public final class Expansions {
         if (records.getPageCount() >= MIN_CACHED_PAGE_COUNT) {
             cachedRecords = new WeakReference<>(records);
             cachedPosition = booking.position();
+            retainedRecords = records;
         }
         return records;
     }

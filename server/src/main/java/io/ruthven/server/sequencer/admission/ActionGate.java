@@ -5,7 +5,6 @@ import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.WatchTarget;
 import io.ruthven.server.sequencer.apply.Applier;
 import io.ruthven.server.staging.ActionStager;
-import io.ruthven.server.staging.ActionStager.Progress;
 import io.ruthven.server.staging.StagingEnvironment;
 import io.ruthven.server.watch.WatchCoordinator;
 import io.ruthven.state.StateMachine;
@@ -141,12 +140,8 @@ final class ActionGate {
     }
 
     private Decision awaitPlan(SubmissionQueue queue, SubmittedBatch batch, PlanSubject subject) {
-        Progress progress = stager.requestCommit(subject, proposals.hasOpenEntry());
-        if (progress == Progress.COMMITTED) {
+        if (stager.requestCommit(subject, proposals.hasOpenEntry(), batch.getSubmission()::fail)) {
             return Decision.PROPOSE_NOW;
-        }
-        if (progress == Progress.UNAVAILABLE) {
-            batch.getSubmission().fail(RowPrefetcher.HOLD_TIMEOUT);
         }
         queue.recordHold();
         return Decision.WAIT;

@@ -26,7 +26,7 @@ final class RowPrefetcher {
     /** Exceeds the clients' default timeout, so it ends the watches of a client that has left. */
     private static final long HOLD_TIMEOUT_NS = 60_000_000_000L;
 
-    static final Failure HOLD_TIMEOUT = new Failure(
+    private static final Failure HOLD_TIMEOUT = new Failure(
             ErrorCode.UNAVAILABLE,
             "the command reads rows, and two copies of their slice have not reported them within 60 s");
 

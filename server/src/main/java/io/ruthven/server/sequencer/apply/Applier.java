@@ -116,6 +116,11 @@ public final class Applier {
         return loaded == null || throttle.allowsAdmission(getState(), proposals.getUnappliedBytes());
     }
 
+    /** Does {@link HeapBudget#getFreeBytes}. */
+    public long getFreeHeapBytes(boolean includesAllowance) {
+        return throttle.getBudget().getFreeBytes(includesAllowance);
+    }
+
     /** Does {@link GrowthThrottle#allowsStagedPlan}. */
     public boolean hasCapacityForStagedPlan() {
         return throttle.allowsStagedPlan(getState());

@@ -38,6 +38,10 @@ public final class GrowthThrottle {
         this.budget = budget;
     }
 
+    HeapBudget getBudget() {
+        return budget;
+    }
+
     /** Returns whether a leader with {@code unappliedBytes} of commands may admit more that add data. */
     boolean allowsAdmission(StateMachine state, long unappliedBytes) {
         return budget.fitsInAllowance(state.getPositions(), unappliedBytes / MIN_COMMAND_BYTES_PER_PAGE);

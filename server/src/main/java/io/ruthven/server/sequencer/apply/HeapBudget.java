@@ -16,6 +16,14 @@ public record HeapBudget(LongSupplier headroomBytes, long allowanceBytes) {
     /** Before the next check, each page can be split and then copied for the snapshots of the admitted commands. */
     private static final int MAX_GROWTH_FACTOR = 4;
 
+    /** Returns the bytes below the limit, and with {@code includesAllowance} those of the allowance too. */
+    long getFreeBytes(boolean includesAllowance) {
+        if (allowanceBytes == Long.MAX_VALUE) {
+            return Long.MAX_VALUE;
+        }
+        return headroomBytes.getAsLong() + (includesAllowance ? allowanceBytes : 0);
+    }
+
     /** Returns whether {@code pageCount} more pages stay within the allowance. */
     boolean fitsInAllowance(PositionStore positions, long pageCount) {
         return fitsInHeadroom(positions, pageCount, allowanceBytes);

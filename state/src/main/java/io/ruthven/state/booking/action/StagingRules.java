@@ -19,9 +19,13 @@ import org.jspecify.annotations.Nullable;
  * records are in the segment of its commit.
  */
 public final class StagingRules {
+    /** The expansion of a plan with more parts takes over 10 ms. */
+    private static final int MAX_SMALL_PART_COUNT = 16;
+
     private final BookingContext context;
     private StagedRuns runs = new StagedRuns();
     private long firstPosition;
+    private long lastLargePosition;
     private @Nullable CommitAction commit;
 
     StagingRules(BookingContext context) {
@@ -47,6 +51,11 @@ public final class StagingRules {
         return runs.getPartCount();
     }
 
+    /** Returns the position of the last booking that this instance has applied and that a cursor is slow to expand, or 0. */
+    public long getLastLargePosition() {
+        return lastLargePosition;
+    }
+
     public void discardPlan() {
         runs = new StagedRuns();
         commit = null;
@@ -62,6 +71,7 @@ public final class StagingRules {
     /** Requires {@link #hasOutcome}. Throws {@link RejectionException} if that is a rejection. */
     PlannedChanges takeOutcome() {
         CommitAction outcome = Objects.requireNonNull(commit);
+        lastLargePosition = outcome.partCount() > MAX_SMALL_PART_COUNT ? outcome.position() : lastLargePosition;
         StagedCommit changes = new StagedCommit(outcome.booking(), outcome.summary(), runs, firstPosition);
         discardPlan();
         Result result = outcome.result();

@@ -15,7 +15,6 @@ import java.util.Map;
 final class ChangeStore {
     private static final long NO_ADDRESS = -1;
 
-    
     private final PagedBytes nodes = new PagedBytes();
     private final ByteWriter encoded = new ByteWriter();
     private final ByteWriter node = new ByteWriter();
@@ -108,5 +107,5 @@ final class ChangeStore {
         node.clear();
         node.writeSignedVarLong(previousAddress).writeVarLong(encoded.getLength());
         setAddress(accountId, nodes.addBytes(node.writeRaw(encoded.getArray(), 0, encoded.getLength())));
-}
+    }
 }

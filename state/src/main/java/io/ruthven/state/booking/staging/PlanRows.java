@@ -40,7 +40,7 @@ final class PlanRows extends RowChangeSink {
     @Nullable
     Balance findBalance(int accountId, int rowInstrumentId) {
         long key = RowKey.pack(accountId, rowInstrumentId);
-return getTable(key).findBalance(key);
+        return getTable(key).findBalance(key);
     }
 
     /** Returns a date that no row of the action's instrument exceeds. */

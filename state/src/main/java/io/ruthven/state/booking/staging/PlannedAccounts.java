@@ -32,18 +32,12 @@ final class PlannedAccounts {
     private int loggedCount;
     private int partCount;
 
-    PlannedAccounts(
-            PlanSubject subject,
-            PlanTerms terms,
-            Catalogs catalogs,
-            AccountRule rule,
-            PlanRows rows) {
+    PlannedAccounts(PlanSubject subject, PlanTerms terms, Catalogs catalogs, AccountRule rule, PlanRows rows) {
         this.subject = subject;
         this.terms = terms;
         this.catalogs = catalogs;
         this.rule = rule;
         this.rows = rows;
-        
     }
 
     /** Plans the accounts whose rows have changed. Requires that no part remains. */

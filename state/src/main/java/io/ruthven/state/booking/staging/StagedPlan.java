@@ -10,6 +10,7 @@ import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.RowValue;
 import io.ruthven.protocol.command.StageChanges;
 import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.rows.position.PositionSnapshot;
 import io.ruthven.rows.position.RowScan;
 import io.ruthven.state.booking.action.ActionRules;
@@ -34,6 +35,12 @@ import org.jspecify.annotations.Nullable;
  * <p>The sequencer calls the methods, except where noted, and none while a worker uses the plan.
  */
 public final class StagedPlan {
+    /** The heap for a row of the private table. */
+    private static final int BYTES_PER_ROW = 60;
+
+    /** The heap for a change, in the store and in the logged parts. A reversal also stores its source. */
+    private static final int BYTES_PER_CHANGE = 50;
+
     private final BookingContext context;
     private final ActionRules actions;
     private final PlanSubject subject;
@@ -46,6 +53,8 @@ public final class StagedPlan {
     private long position;
 
     private boolean hasStarted;
+    private long maxHeapBytes = Long.MAX_VALUE;
+    private long requiredHeapBytes;
 
     StagedPlan(BookingContext context, ActionRules actions, PlanSubject subject) {
         this.context = context;
@@ -60,16 +69,26 @@ public final class StagedPlan {
         return terms.listInstrumentIds();
     }
 
+    /** Makes the plan only count further rows once {@link #getRequiredHeapBytes} exceeds {@code byteCount}. It is then unusable. */
+    public void limitHeap(long byteCount) {
+        maxHeapBytes = byteCount;
+    }
+
+    /** Returns an estimate of the heap that planning the added rows takes. */
+    public long getRequiredHeapBytes() {
+        return requiredHeapBytes;
+    }
+
     /** Adds rows that the instruments have at one position. Runs on a worker. */
     public void addRows(List<RowValue> rows) {
-        rows.forEach(Objects.requireNonNull(progress).rows::addRow);
+        rows.forEach(this::addRow);
     }
 
     /** Does {@link #addRows} for all rows of an open snapshot. */
     public void addSnapshot(PositionSnapshot snapshot) {
         for (int instrumentId : listInstrumentIds()) {
             for (RowScan scan = snapshot.scanInstrument(instrumentId); scan.advanceRow(); ) {
-                Objects.requireNonNull(progress).rows.addRow(scan.getBalance().toRowValue(scan.getKey()));
+                addRow(scan.getBalance().toRowValue(scan.getKey()));
             }
         }
     }
@@ -141,6 +160,15 @@ public final class StagedPlan {
                 : new CommitAction(bookingPosition, subject.booking(), 0, result, inexactAccountIds, PlanSummary.EMPTY);
     }
 
+    private void addRow(RowValue row) {
+        boolean isOwnRow = RowKey.getInstrumentId(row.key()) == subject.action().instrumentId();
+        int changeCount = isOwnRow ? terms.instruments().size() * (subject.reversedPosition() == 0 ? 1 : 2) : 0;
+        requiredHeapBytes += BYTES_PER_ROW + (long) BYTES_PER_CHANGE * changeCount;
+        if (requiredHeapBytes <= maxHeapBytes) {
+            Objects.requireNonNull(progress).rows.addRow(row);
+        }
+    }
+
     /** The part of a plan that a worker changes. */
     private final class Progress {
         final PlanRows rows = new PlanRows(terms.listInstrumentIds());
@@ -151,7 +179,7 @@ public final class StagedPlan {
 
         /** {@code catalogs} is a copy that has the {@link #terms}. */
         Progress(Catalogs catalogs) {
-            
+
             CorporateAction action = subject.action();
             if (subject.booking() instanceof Reversal reversal) {
                 BookedAction<?> reversed =
