@@ -29,7 +29,7 @@ it is within 2^-40 of the terms' magnitude from a level, and then `BigDecimal` d
 ## Revaluing
 
 Gross exposure needs every row's sign, so the monitor holds every row. Sums by cell and instrument would make new marks cheap for 25 desks, but 50,000 clients
-have about as many such sums as rows. So new marks scan all rows, and that one scan also serves any grouping.
+have about as many such sums as rows. So the first design scanned all rows for new marks, and that one scan also serves any grouping.
 
 The wrong guess was 3 ns per row. The first version took 870 ms for 100 million rows on 32 cores, and its p99 was 2.7 s: it valued one version in three.
 The arithmetic was not the cost. With 10 rows per account, an account is a chain of about 12 dependent cache misses, each row misses two tables of factors,
@@ -48,6 +48,13 @@ differed by up to half. Each line adds limits to those above it, and shows the c
 | Figures by desk | 68 | 34 | The blocks of the first line |
 | One fill on a random account, with its limits | 2,800 | 1,200 | Load 32 fills' rows and cells one level at a time |
 
+The second wrong guess was that this factor of 3.7 would carry over. On 100 million rows the scan fell only to 560 ms, the figures by desk stayed at 280 ms, and p99 was 2.1 s.
+The cause was not isolated; a scan reads about 5 GB, so the machine's memory bandwidth is the suspect. The work itself had to shrink:
+
+- The firm, and each set of accounts with over 4 rows per instrument, keeps its long quantity, short quantity and cash by instrument. New marks value those, which replaced
+  the classes of instruments. With 10 million rows and 40,000 instruments, limits on desks, entities and sectors then take 2 ns per row. Clients still need the scan, at 55 ns.
+- Scans for figures get a tenth of the time instead of a quarter, in a queue of their own.
+
 Checking 100,000 limits after new marks took 27 ms on one thread, also in cache misses. The parallel pass that merges the sums now finds the few that change: 0.7 ms.
 
 Two changes to the valuation that `risk` shares were not measured alone. The common scale of the factors is chosen so that most fit 64 bits; a fixed limit of 12
@@ -55,7 +62,13 @@ decimals sent every row through `BigDecimal` once marks and rates had more toget
 
 ## Results
 
-RESULTS
+`bench --scenario monitor` on one machine with 32 cores, which also ran the cluster and the load. Milliseconds from a fill's scheduled send to its event, for 20 s.
+
+| Version | Rows | p50 | p99 | Marks versions with events, of 31 |
+| --- | --- | --- | --- | --- |
+| First | 2 million | 5.4 | 51 | 29 |
+| First | 100 million | 2,007 | 2,703 | 10 |
+| Overlapped misses | 100 million | 1,253 | 2,089 | 14 |
 
 ## The day's profit
 
@@ -69,5 +82,5 @@ cut, for workers. The monitor would have had a baseline of 0 for all other slice
 ## What stands in the way
 
 - One process holds the whole book. 500 million rows would need a monitor per range of slices, and a reducer that adds their cells at common positions.
-- Reads of figures run on the thread that checks limits. They get a quarter of its time, but one scan still delays a breach by its length.
+- Reads of figures run on the thread that checks limits. They get a tenth of its time, but one scan still delays a breach by its length.
 - A replica converts the marks on its sequencer when the monitor asks, if any split exists. A cut does the same, but less often.
