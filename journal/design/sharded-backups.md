@@ -27,3 +27,17 @@ root was only in the history, and no rule tied the deletion to the slice files. 
 - A restored voter answered the slice map of the backup until its genesis was applied, and the first client failed with servers that it had never heard of. The simulator found it.
 - The first simulation with deletions damaged one file on all three copies, as it always had, and then deleted the history. That is outside the failure model.
   A third of the seeds now delete history and keep their disk faults within one domain; the others keep every fault, and all history.
+
+## Time
+
+`benchmarks/sharding/restore.py`, with 3 voters and 6 shard servers on one idle machine of 32 cores, heaps of 6 GB, and three alternating runs. Seconds, with
+each command's start of a JVM. The old cut had the same bytes after the restore in every run.
+
+| Rows | Backup's size | Backup | Restore of nine disks | Start | Past cut | Old cut after the restore |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8 million | 315 MB | 4.1 to 5.5 | 4.6 to 5.4 | 5.5 to 6.1 | 2.3 to 3.2 | 9.8 to 12.4 |
+| 32 million | 1,677 MB | 10.9 to 12.7 | 8.1 to 10.2 | 8.5 to 10.7 | 5.2 to 11.1 | 10.5 to 12.2 |
+
+No median grows as fast as the rows. The old cut's time does not follow them at all: a backup has only the retained checkpoints, so the cut is replayed from the
+last of those, which for a small book is position 0. That replay can be 500 million commands long, once for each batch of slices, and has not been timed at that length.
+The rebuild [without a second table](streamed-old-cuts.md) has not been timed against its predecessor.
