@@ -105,11 +105,83 @@ Neither its collector nor its machine paused, and the cause is unknown. The cuts
 **The overloaded leader is most of both figures**: the request takes 70 ms to become a marker, and the reports wait 330 ms for their commit. At 250,000 fills/s [the baseline](sharded-baseline.md) needed about 10 for each.
 Without those waits a snapshot would take about 120 and a cut about 400; that is an estimate.
 
+## Fourth and fifth runs: the leader, and then the benchmark
+
+Both have the changes of [sequencer-cpu](sequencer-cpu.md), live books, and voters on whichever machines came first. Every row and 130 million acknowledgements were verified.
+
+| Phase; half / 90% / last, median of the cuts | Third run | Fourth, before a5e82690 | Fifth, 9280b82c |
+| --- | --- | --- | --- |
+| Fills/s; cores stolen from the leader | 912,000 | **996,000**; 0.6 | 929,000; 2.1 to 2.8 for 40 s |
+| Marker received by the shard servers | 70 / 83 / 86 | 35 / 51 / 58 | 93 / 101 / 108 |
+| Snapshot verified | 108 / 136 / 178 | 83 / 146 / 330 | 133 / 145 / 178 |
+| Rendered by the shard servers | 185 / 245 / 325 | 147 / 238 / 358 | 195 / 245 / 293 |
+| Reports logged | 517 / 647 / 672 | 199 / 303 / 414 | 290 / 337 / 384 |
+| The book's cut verified | 579 / 592 / 709 | 317 / 353 / 664 | 364 / 391 / 430 |
+| Slowest snapshot; cut | 6,442; 6,633 | 4,997; 5,681 | 1,420; 1,148 |
+
+**The stalls of single processes were the benchmark's.** In the fourth run four generators stopped for 2 to 7 s, at 35 and 69 s of their periods. I suspected their
+host, because the machines resembled each other. But each machine was running, with one core in the kernel, and the collector's log had a gap of 5 s before a pause: one thread
+was touching a new array of gigabytes. The verifier held its model while it waited for the next shared cut. A process whose schedule left no gap between two cuts
+therefore checked none until the end, kept every snapshot, and doubled its buffer of log positions. Its hold now begins when the cut is due. No stall has recurred.
+
+**A book's render delayed the other books of its process**, whose markers and answers competed with 32 threads of normal priority. It now runs at low priority, and yields between parts.
+From the median marker to the 90% of snapshots, the fourth run took 111 ms and the fifth 52; that includes the change above.
+
+**The fifth run shows the remaining limit of the rate.** It held 1 million/s while the leader lost up to 1.4 cores to its host, and fell to 700,000 at 2.8. One follower lost none.
+A leader could hand over for that reason, but today's rule needs both followers to have headroom, and we cannot produce steal in a test. It is not built.
+
+## Sixth and seventh runs: they pass
+
+Commit 2010e6a6 before a rebase. A probe of 4 s gave the 52 machines speeds from 1 to 2.5, and **the three fastest became the voters**. Their hosts then stole at most 0.2 cores.
+Each run verified every row of 20 or 21 cuts and 130 million acknowledgements, and sustained 999,000 fills/s. The load took 165 s.
+
+| Phase; median of the 18 or 20 cuts that all processes measured | Half | 90% | Last | Last, in the slowest cut |
+| --- | --- | --- | --- | --- |
+| **Live books:** marker received by the shard servers | 31 | 38 | 45 | |
+| Earlier changes applied | 35 | 44 | 59 | |
+| **Snapshot verified** | 64 | 80 | 121 | 218 |
+| Rendered by the shard servers | 140 | 193 | 362 | 476 |
+| Reports logged; two of three copies suffice | 169 | 233 | 404 | 494 |
+| **The book's cut verified** | 257 | 272 | 291 | 435 |
+| **Downloads:** marker received | 25 | 35 | 39 | 24 |
+| Rendered | 169 | 240 | 377 | 502 |
+| Reports logged | 205 | 290 | 455 | 554 |
+| **Workers have verified** | 547 | 972 | 1,357 | 2,431 |
+
+| Median machine, until 90% had their cut | User cores | Kernel | Idle | Stolen (highest) | MB/s |
+| --- | --- | --- | --- | --- | --- |
+| Live books: voter | 2.9 | 1.7 | 2.7 | 0.1 (0.2) | 105 to disk |
+| Shard server | 2.6 | 0.4 | 4.4 | 0.4 (3.3) | |
+| Workers | 1.9 | 0.8 | 4.8 | 0.5 (2.4) | |
+| Downloads: shard server | 1.1 | 0.9 | 5.1 | 0.9 (3.3) | 210 sent |
+| Workers | 1.8 | 1.5 | 3.6 | 1.1 (3.2) | 196 received |
+
+| Acknowledgements, range over the generators | p50 | p99 | p99 of the second after a request | The burst of 3 million/s |
+| --- | --- | --- | --- | --- |
+| Live books | 47 to 80 | 248 to 485 | 249 to 594 | 2.5 million/s; p99 up to 3,750 |
+| Downloads; a voter's disk was slow for 15 s | 34 to 87 | 782 to 3,244 | 270 to 2,966 | 1.4 million/s; p99 up to 5,100 |
+
+- **The limit of a book's cut is about 170 ms**, computed: two commits of 10, the feed's 10, and 110 to 140 for the render of the second copy, which hashes 0.6 GB on 8 cores. The median is 1.7 times that.
+- A snapshot's limit is about 30: one commit, the feed and one round trip. Half of its 64 ms is the way to the marker through a leader at 80 to 90% of its capacity.
+  The slowest snapshot was on the machine that had lost the most to its host in the probe.
+- **A download is over for half of the workers after 550 ms, and the rest is tail.** The machines' own medians range from 400 to 960. The slowest cuts had one late machine each,
+  a different one each time, and none recorded why.
+
+## Faults at this size
+
+One trial each.
+
+| Fault | Result | Target |
+| --- | --- | --- |
+| `kill -9` of every server, after 130 million fills; page caches stayed | The leader serves after 6 s. Shard servers load their files in 4 to 6 s, and have replayed 64 million positions after 31 to 35 s | 15; 60 s |
+| `kill -9` of a shard server under load, beside risk workers | Snapshots and cuts as before: slowest 191 and 1,077 afterwards, 180 and 1,131 before, on the 14 machines with a result. Three copies again after 99 s | 1.5 x; 180 s |
+
+After the restart, a `load accounts` of one row ended only at 65 s, because it read all 50 million accounts.
+
 ## What stands in the way
 
-1. The leader's sequencer. It needs a core of its own and less work per frame; see [clearing-traffic](clearing-traffic.md).
-2. Slice reports queue like fills, although a cut waits for them. They could be admitted first.
-3. For downloads, the slowest receiver's link.
+1. The leader has 10 to 40% of headroom, depending on its machine; see [sequencer-cpu](sequencer-cpu.md). That decides the acknowledgement p99, the burst and half of a snapshot.
+2. For downloads and risk reports, the slowest workers' machine. Its slices cannot move, because the product has no scheduler.
 
 ## The brief's size, unsharded
 

@@ -1,5 +1,6 @@
 package io.ruthven.cli.bench;
 
+import java.net.SocketException;
 import io.ruthven.risk.partial.CombinedReport;
 import io.ruthven.risk.partial.PartialCodec;
 import io.ruthven.risk.partial.PartialReport;
@@ -51,9 +52,13 @@ final class RiskReducer implements AutoCloseable {
                 connection = new Socket(remoteAddress.getAddress(), remoteAddress.getPort());
                 connection.setTcpNoDelay(true);
             }
-            DataOutputStream output = new DataOutputStream(connection.getOutputStream());
-            output.writeInt(bytes.length);
-            output.write(bytes);
+            try {
+                DataOutputStream output = new DataOutputStream(connection.getOutputStream());
+                output.writeInt(bytes.length);
+                output.write(bytes);
+            } catch (SocketException ignored) {
+                // The first partition has ended, so it measures no further cut.
+            }
         }
     }
 
