@@ -109,7 +109,7 @@ Without those waits a snapshot would take about 120 and a cut about 400; that is
 
 Both have the changes of [sequencer-cpu](sequencer-cpu.md), live books, and voters on whichever machines came first. Every row and 130 million acknowledgements were verified.
 
-| Phase; half / 90% / last, median of the cuts | Third run | Fourth, before a5e82690 | Fifth, 9280b82c |
+| Phase; half / 90% / last, median of the cuts | Third run | Fourth, before a5e82690 | Fifth, before 9280b82c |
 | --- | --- | --- | --- |
 | Fills/s; cores stolen from the leader | 912,000 | **996,000**; 0.6 | 929,000; 2.1 to 2.8 for 40 s |
 | Marker received by the shard servers | 70 / 83 / 86 | 35 / 51 / 58 | 93 / 101 / 108 |
@@ -159,13 +159,13 @@ Each run verified every row of 20 or 21 cuts and 130 million acknowledgements, a
 | Acknowledgements, range over the generators | p50 | p99 | p99 of the second after a request | The burst of 3 million/s |
 | --- | --- | --- | --- | --- |
 | Live books | 47 to 80 | 248 to 485 | 249 to 594 | 2.5 million/s; p99 up to 3,750 |
-| Downloads; a voter's disk was slow for 15 s | 34 to 87 | 782 to 3,244 | 270 to 2,966 | 1.4 million/s; p99 up to 5,100 |
+| Downloads; one voter's disk was slow for 25 s, and another's for 1 | 34 to 87 | 782 to 3,244 | 270 to 2,966 | 1.4 million/s; p99 up to 5,100 |
 
 - **The limit of a book's cut is about 170 ms**, computed: two commits of 10, the feed's 10, and 110 to 140 for the render of the second copy, which hashes 0.6 GB on 8 cores. The median is 1.7 times that.
 - A snapshot's limit is about 30: one commit, the feed and one round trip. Half of its 64 ms is the way to the marker through a leader at 80 to 90% of its capacity.
   The slowest snapshot was on the machine that had lost the most to its host in the probe.
-- **A download is over for half of the workers after 550 ms, and the rest is tail.** The machines' own medians range from 400 to 960. The slowest cuts had one late machine each,
-  a different one each time, and none recorded why.
+- **A download is over for half of the workers after 550 ms, and the rest is tail.** The machines' own medians range from 400 to 960. The last worker of the six slowest cuts
+  was on four different machines, and none recorded why.
 
 ## Faults at this size
 

@@ -1,6 +1,5 @@
 package io.ruthven.cli.bench;
 
-import java.net.SocketException;
 import io.ruthven.risk.partial.CombinedReport;
 import io.ruthven.risk.partial.PartialCodec;
 import io.ruthven.risk.partial.PartialReport;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
