@@ -92,6 +92,9 @@ class StagedPlanTest {
     @Test
     void planOnlyCountsTheRowsBeyondItsHeapLimit() {
         addHolders(1000, 3);
+        state.requireApplied(
+                Fill.of(createId(1, "ex-date"), 1, STOCK, BigDecimal.ONE, BigDecimal.ONE),
+                Fill.of(createId(2, "later"), 2, STOCK, BigDecimal.ONE, BigDecimal.ONE));
         PlanFactory factory = state.machine.createPlanFactory();
         StagedPlan plan = factory.createPlan(factory.findSubject(SPLIT).join().orElseThrow());
         plan.limitHeap(1000);
@@ -101,7 +104,7 @@ class StagedPlanTest {
             plan.addSnapshot(snapshot);
         }
 
-        assertThat(plan.getRequiredHeapBytes()).isEqualTo(110_000);
+        assertThat(plan.getRequiredHeapBytes()).isEqualTo(110_000 + 120 + 500);
     }
 
     /** The allocations stand for the time of the sequencer, which records each account that loses a row. */

@@ -46,7 +46,7 @@ public final class LargeSplitScenario {
     private static final String REASON = "benchmark";
 
     /** An action takes far longer than the other commands, and only its own client waits for it. */
-    private static final Duration ACTION_TIMEOUT = Duration.ofHours(1);
+    private static final int ACTION_TIMEOUT_FACTOR = 10;
 
     /** The replicas and shard servers change their rows after the result, so the measurement goes on for at most this. */
     private static final Duration MAX_AFTERMATH = Duration.ofSeconds(4);
@@ -84,7 +84,7 @@ public final class LargeSplitScenario {
                     client.getPlatform(),
                     loop,
                     client.getConfig(),
-                    client.getSettings().withTimeout(ACTION_TIMEOUT));
+                    client.getSettings().withTimeout(settings.timeout().multipliedBy(ACTION_TIMEOUT_FACTOR)));
             clients.addAll(List.of(reader, operator));
 
             BenchmarkResults results =

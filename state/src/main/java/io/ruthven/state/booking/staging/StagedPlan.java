@@ -6,8 +6,10 @@ import io.ruthven.protocol.command.CorporateAction;
 import io.ruthven.protocol.command.PlanSummary;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Retirement;
 import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.RowValue;
+import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.command.StageChanges;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.cut.RowKey;
@@ -40,6 +42,12 @@ public final class StagedPlan {
 
     /** The heap for a change, in the store and in the logged parts. A reversal also stores its source. */
     private static final int BYTES_PER_CHANGE = 50;
+
+    /** The further heap for a row with bookings of a split's ex-date, whose sum the scan keeps. */
+    private static final int BYTES_PER_EX_DATE_ROW = 120;
+
+    /** The same for a row with bookings after the action's date, of which the scan keeps one per date. */
+    private static final int BYTES_PER_LATER_ROW = 500;
 
     private final BookingContext context;
     private final ActionRules actions;
@@ -164,6 +172,12 @@ public final class StagedPlan {
         boolean isOwnRow = RowKey.getInstrumentId(row.key()) == subject.action().instrumentId();
         int changeCount = isOwnRow ? terms.instruments().size() * (subject.reversedPosition() == 0 ? 1 : 2) : 0;
         requiredHeapBytes += BYTES_PER_ROW + (long) BYTES_PER_CHANGE * changeCount;
+        int laterDayCount = row.lastTradeDate() - subject.booking().id().getEpochDay();
+        if (isOwnRow && laterDayCount > 0 && !(subject.booking() instanceof Retirement)) {
+            requiredHeapBytes += BYTES_PER_LATER_ROW;
+        } else if (isOwnRow && laterDayCount == 0 && subject.booking() instanceof Split) {
+            requiredHeapBytes += BYTES_PER_EX_DATE_ROW;
+        }
         if (requiredHeapBytes <= maxHeapBytes) {
             Objects.requireNonNull(progress).rows.addRow(row);
         }
