@@ -6,7 +6,7 @@ An opening, a small corporate action and a fill near overflow need a row's value
 Apply cannot wait for them, because every other client would wait too. So the voters replicate a few rows on demand (*watches*), and
 skip the commands of a client that needs a missing one (*deferral*). The protocol was modelled before any code:
 `model/watches-and-deferral.pml`. Writing the code changed it in four places, listed [below](#what-the-code-changed), and the model with it.
-Staged plans came later, and replaced the limit of 100,000 rows.
+[Staged plans](staged-plans.md) came later, and replaced the limit of 100,000 rows.
 
 ## Guarantee
 

@@ -17,7 +17,9 @@ import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Retirement;
+import io.ruthven.protocol.command.RowValue;
 import io.ruthven.protocol.command.Split;
+import io.ruthven.protocol.command.StartSharding;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.rows.position.PositionSnapshot;
 import io.ruthven.state.booking.staging.PlanFactory;
@@ -105,6 +107,25 @@ class StagedPlanTest {
         }
 
         assertThat(plan.getRequiredHeapBytes()).isEqualTo(110_000 + 120 + 500);
+    }
+
+    @Test
+    void smallFillOverflowsARowThatAShardedPlanHasMadeLarge() {
+        ShardedFixture sharded = new ShardedFixture(new StartSharding(4));
+        BigDecimal largestSmall = BigDecimal.valueOf(RowValue.MIN_LARGE_MAGNITUDE - 1);
+        sharded.applyWithWatches(Fill.of(createId("held"), 1, STOCK, largestSmall, BigDecimal.ZERO));
+        PlanFactory factory = sharded.state.machine.createPlanFactory();
+        StagedPlan plan = factory.createPlan(factory.findSubject(SPLIT).join().orElseThrow());
+        plan.addRows(sharded.listRows());
+        plan.setRowsPosition(sharded.state.machine.getPosition());
+        plan.prepareRound().run();
+        long partPosition = sharded.applyInternal(plan.takePart(PART_BYTES)).position();
+        sharded.state.requireApplied(plan.createCommit(partPosition + 2), SPLIT);
+
+        Result result =
+                sharded.applyWithWatches(Fill.of(createId(1, "more"), 1, STOCK, BigDecimal.TEN, BigDecimal.ZERO));
+
+        assertThat(result.reason()).isEqualTo(Reason.OVERFLOW);
     }
 
     /** The allocations stand for the time of the sequencer, which records each account that loses a row. */
