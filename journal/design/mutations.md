@@ -40,3 +40,23 @@ The simulator detected 15 within 18 seeds, and `ReplicationTest` two more: commi
 earlier round. **The vote that ignores the candidate's log was no longer detected**, since changes to the election had moved
 `RandomizedRaftTest` off that path. A random test that reaches a rule once does not keep covering it. `ElectionTest` now delivers
 a transfer message late, and fails with that bug.
+
+## Sharded clusters
+
+The 12 bugs of `sharded-mutations.txt`, at 3e21af1f. Each class was compiled alone in front of the built jars, which is faster than `experiments/mutations/run --sharded`; that script was not run.
+
+| Bug | Failing seeds of 24 | Otherwise detected by |
+| --- | ---: | --- |
+| Two holders make a position stable | 16 | |
+| One slice makes it stable | 13 | |
+| A registration keeps the held positions | 6 | |
+| A retraction keeps them | 0 | `DurabilityRulesTest` only |
+| A copy is removed without three other holders | 0 | `DurabilityRulesTest` only |
+| History is deleted above the stable position | 0 | `DurabilityRulesTest` only |
+| The log ignores the digests of a file; of a cut | 0; 0 | `ShardScenarioTest` |
+| The change digest omits names | 1 | |
+| A read ignores the replicas' digests | 1 | |
+| The row digest omits quantities | 0 | At first by no scenario: every alteration added or dropped a delta, which the change digest shows. Now `WrongCopyScenarioTest` |
+| A watch ignores the leader's digests | 0 | At first by no scenario: the copies' own checks came first. Now `WrongCopyScenarioTest` |
+
+The three rules that only a unit test defends matter after a further loss of disks at that very moment, which 24 seeds do not reach.

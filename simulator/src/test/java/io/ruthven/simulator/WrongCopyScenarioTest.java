@@ -11,6 +11,8 @@ import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.PutAccount;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.protocol.wire.CheckedAnswers;
@@ -29,6 +31,7 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -70,6 +73,34 @@ class WrongCopyScenarioTest {
         alterOnlyCopy(alteration);
 
         assertThat(cluster.awaitResult(scenario.client.streamRows(new Query.Rows("", 0))))
+                .isPresent();
+    }
+
+    @Test
+    void accountReadIsRightAfterAnErrorThatOnlyTheRowDigestShows() {
+        servers.subList(1, 3).forEach(SimulatedShardServer::kill);
+        servers.get(0).getFeedInterceptor().addToNextQuantity(1);
+        scenario.submitCommand(createFill("fill", INSTRUMENT_ID, 1));
+
+        assertThat(cluster.awaitResult(scenario.client.readPositions(ACCOUNT_ID, 0, 0)))
+                .isPresent();
+    }
+
+    /** The copies agree with each other and with their markers, so only the leader's own digests refuse their rows. */
+    @Test
+    void splitReadsNoRowsOfTheWrongSourceOfAllCopies() {
+        servers.forEach(server -> imitateWrongSource(server, Alteration.QUANTITY_AND_DIGEST));
+        scenario.submitCommand(createFill("fill", INSTRUMENT_ID, 1));
+        cluster.runFor(Duration.ofMillis(20));
+        servers.forEach(server -> server.getFeedInterceptor().setAlteration(null));
+
+        CompletableFuture<Result> split = scenario.client.submitCommand(
+                new Split(FillId.ofBackOffice(tradeDate.plusDays(1), "split"), INSTRUMENT_ID, 3, 1, "test"));
+        cluster.runFor(Duration.ofSeconds(1));
+        servers.forEach(SimulatedShardServer::restart);
+
+        assertThat(cluster.awaitResult(split)).matches(Result::isSuccess);
+        assertThat(cluster.awaitResult(scenario.client.readPositions(ACCOUNT_ID, 0, 0)))
                 .isPresent();
     }
 

@@ -50,7 +50,7 @@ public final class FeedInterceptor implements FrameInterceptor {
     private @Nullable Alteration alteration;
     private boolean hasAltered;
     private boolean dropsChecks;
-    private boolean addsModulus;
+    private long nextQuantityError;
 
     FeedInterceptor(Trace trace) {
         this.trace = trace;
@@ -68,7 +68,12 @@ public final class FeedInterceptor implements FrameInterceptor {
 
     /** Adds the modulus of the row digest to the next quantity. No digest shows that, so only other copies can. */
     public void addModulusToNextQuantity() {
-        addsModulus = true;
+        addToNextQuantity(RowDigest.MODULUS);
+    }
+
+    /** Adds no further delta, so the change digest does not show {@code error}. */
+    public void addToNextQuantity(long error) {
+        nextQuantityError = error;
         hasAltered = true;
     }
 
@@ -135,10 +140,10 @@ public final class FeedInterceptor implements FrameInterceptor {
         return true;
     }
 
-    private boolean tryAddModulus() {
-        boolean isDue = addsModulus;
-        addsModulus = false;
-        return isDue;
+    private long takeQuantityError() {
+        long error = nextQuantityError;
+        nextQuantityError = 0;
+        return error;
     }
 
     private final class AlteringSink implements ChangeSink {
@@ -158,7 +163,7 @@ public final class FeedInterceptor implements FrameInterceptor {
                     key,
                     tryAlter(accountId, Alteration.TRADE_DATE) ? tradeDate + 1 : tradeDate,
                     tryAlter(accountId, Alteration.SCALES) ? scales + 1 : scales,
-                    tryAddModulus() ? quantity + RowDigest.MODULUS : quantity,
+                    quantity + takeQuantityError(),
                     cashHigh,
                     cashLow);
             if (tryAlter(accountId, Alteration.ROW_OF_ZEROS)) {
