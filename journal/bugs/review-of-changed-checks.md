@@ -1,0 +1,52 @@
+# Review of the checks that changed with staged plans, sharded backups and the monitor
+
+A model reader that wrote none of the code read every change to an existing test, checker, fixture, CI step, promise and known issue since ab9d9fcc.
+The question for each: is it as strict as before?
+
+## Verdicts
+
+| Change | Verdict |
+| --- | --- |
+| `ReferenceModel.mayBeUnknown` accepts `out_of_order` for a command other than a booking that applied under version 1 | The model was wrong: version 1 retains no result, and a second evaluation would undo a later update. No test showed that, so `AttemptOrderTest.retryOfAnUpdateOfVersion1IsUnknownAfterTheUpgrade` now does, and that the model refuses the answer for a later update |
+| A third of the sharded seeds delete history, and confine disk faults to one failure domain | The limit is right: seed 23 had destroyed all three copies after a deletion, which `docs/slice-files.md` excludes from the promise. But only about 16 of 24 seeds could still damage every copy, so the test now runs 36. No seed damages two copies in different domains after a deletion, although that is promised too |
+| Each seed must inject one kind of fault | Stricter. It adds to the drawn faults, and the coverage assertions are unchanged |
+| Two thirds of the seeds stage nearly every action | Accepted. Fewer seeds plan inline, but `ShardedDifferentialTest` compares both ways at every position |
+| `DeploymentTest` omits a file that disappears during its listing | As strict. Each directory must still have a file, and each file its mode |
+| `ArchitectureTest` lists `StoredParts` and `SequencerCpuTuner` as adapters | Right. Only the adapters `CutFile` and `ReplicaProcess` create them |
+| `.ci/run` runs its last steps concurrently | As strict. Its two functions were run on stub steps: a failure in the middle of a function, a nested function, a subshell or a pipeline, a SIGKILL and a missing command each gave status 1 |
+| `BatchCommandTest`: the change digest adds the terms of deltas and removals | The digest is weaker by design: it no longer shows the order of those changes between two definitions in a bucket. The test is still exact, and the format is unreleased |
+| `RebuildMemoryTest` has 5,000 rows instead of 1,000 | As strict. A rebuild reserves fewer bytes per row, and the second one must still be refused |
+| `TopologyComparison` omits `DeleteHistory` | It was refused on shard servers before. `ShardedHistoryScenarioTest` and the sharded seeds cover it |
+| Tests of refusals on a sharded cluster are gone: backup, `eod`, past cuts, deletion, Kafka, large splits | Each feature exists and has a test |
+| Fixtures of formats 1 to 3 | Unchanged since their releases |
+
+Each row that left `docs/known-issues.md` has a test of the right behaviour:
+
+| Rows | Tests |
+| --- | --- |
+| Wrong reads and snapshots from a wrong copy or source | `WrongCopyScenarioTest`. It ends the alteration before the read, so that a repair can succeed; the seeds read during one |
+| Fills wait for a large or late split | `StagedPlanScenarioTest.slowPlanDelaysNoFillEvenOfItsInstrument`. The scan still reads other instruments' fills, but no command waits for it |
+| Earlier commands of a frame wait; a watch waits 30 s | `RowWaitScenarioTest`, with shorter limits than the expected failures had |
+| No `eod` beyond cut format 1; no load without shard servers | `EndOfDayLimitTest`, `ShardSafetyTest` |
+
+Six earlier relaxations are undone. `LogChecker` refuses a skipped command of an unsharded cluster. `CutDecoder` requires the requested format. `AnswerChecker` checks every account, and
+accepts `cut_expired` only for a cut that may have expired. `DurabilityChecker` counts a majority of a real list of voters. Seeds with voter changes probe minorities.
+`docs/guarantees.md` bounds the replay in numbers again, although the bound is larger than that of 0.3.0.
+
+## Races
+
+The new tests on real processes were read for sleeps, short timeouts, fixed ports, listings of live directories and assumptions about the leader. The seven classes for takeover, risk by slice,
+the sharded backup and end of day, the status page and the monitor's events and figures passed on 3 cores and on 1 core of an overloaded machine, and the monitor's page on 8 and on 1.
+
+Two races were found by reading, in the Python tests. Three tests took the leader from one `status`, which names none during an election. Others relied on SIGSTOP having taken
+effect when `kill` returned. Both now wait for the condition.
+
+**Open.** `S3JobsTest.restatementResumesAfterEachWrite` failed once on an overloaded machine: its first upload of `incomplete.json` reported other contents, although the listing had no such object.
+
+| Guess | Trial against SeaweedFS 4.18 | Result |
+| --- | --- | --- |
+| HEAD returns an object that was deleted | 1,026 cycles of PUT, list, DELETE, list and HEAD | Always consistent |
+| The same, with `S3Mirror` and the test's proxy | 1,392 repeats of the failed step | No conflict |
+| An upload whose response is late is visible without its metadata | 25,690 uploads from 12 threads on 2 cores | 39 got no response for 20 s, and 4 got HTTP 500. Each of the 39 was stored with its checksum, and the retry recognized it |
+
+So the server does stall under load, but no trial gave the conflict. The test is unchanged.
