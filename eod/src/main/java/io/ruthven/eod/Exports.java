@@ -84,6 +84,11 @@ final class Exports {
         }
     }
 
+    Parallelism selectParallelism(int fileCount) {
+        // The cut and its view have an exporter each.
+        return Parallelism.ofFiles(fileCount, cut, 2);
+    }
+
     /** Returns the number of files that are encoded, not duplicated. */
     int countEncodedFiles() {
         return (int) exports.stream().filter(export -> export.exporter != null).count();

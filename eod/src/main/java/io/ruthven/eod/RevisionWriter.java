@@ -3,7 +3,6 @@ package io.ruthven.eod;
 import io.ruthven.client.file.OutputFile;
 import io.ruthven.eod.history.HistoryCsv;
 import io.ruthven.export.ExportFormat;
-import io.ruthven.export.Parallelism;
 import io.ruthven.protocol.command.EndOfDay;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutFile;
@@ -74,7 +73,7 @@ record RevisionWriter(JobContext context, EndOfDayRequest request, Path director
         } else {
             Exports exports = new Exports(cut, view, request.formats(), false);
             long maxMergeCount = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_MERGED_SLICE / cut.getSliceCount();
-            exports.writeFiles(manifest, directory, cut.getSlices(), "", Parallelism.ofFiles((int)
+            exports.writeFiles(manifest, directory, cut.getSlices(), "", exports.selectParallelism((int)
                     Math.min(exports.countEncodedFiles(), maxMergeCount)));
         }
     }

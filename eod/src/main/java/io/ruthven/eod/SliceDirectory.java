@@ -74,7 +74,7 @@ final class SliceDirectory {
             readManifest(slice);
         }
         OutputFile.createDirectories(directory);
-        Parallelism parallelism = Parallelism.ofFiles(cut.getSlices().getCount() * exports.countEncodedFiles());
+        Parallelism parallelism = exports.selectParallelism(cut.getSlices().getCount() * exports.countEncodedFiles());
         int sliceThreadCount =
                 Math.min(parallelism.threadCount(), cut.getSlices().getCount());
         Parallelism fileParallelism =

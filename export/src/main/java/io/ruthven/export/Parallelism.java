@@ -1,20 +1,27 @@
 package io.ruthven.export;
 
+import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.cut.CutSection;
+
 /** Divides the processors and a quarter of the heap among files that are written at once, each by its own thread. */
 public record Parallelism(int threadCount, int encoderCount) {
-    /** The buffers of an encoder take up to 12 MiB. */
-    private static final int HEAP_BYTES_PER_ENCODER = 48 << 20;
+    private static final int BUFFER_BYTES_PER_ENCODER = 12 << 20;
 
-    /** {@code encoderCount} is that of each thread. */
-    public static Parallelism ofThreads(int maxThreadCount) {
-        int maxEncoderCount = (int) Math.max(2, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_ENCODER);
+    /** A Parquet encoder has two arrays of integers for each column of the instruments. */
+    private static final int ENCODER_BYTES_PER_INSTRUMENT = 40;
+
+    /** {@code encoderCount} is that of each thread. Each of {@code exporterCount} exporters of {@code cut} keeps its idle encoders. */
+    public static Parallelism ofThreads(int maxThreadCount, Cut cut, int exporterCount) {
+        long instrumentCount = cut.getHeader().getEntryCount(CutSection.INSTRUMENTS);
+        long encoderBytes = exporterCount * (BUFFER_BYTES_PER_ENCODER + ENCODER_BYTES_PER_INSTRUMENT * instrumentCount);
+        int maxEncoderCount = (int) Math.max(2, Runtime.getRuntime().maxMemory() / 4 / encoderBytes);
         int threadCount = Math.max(1, Math.min(maxThreadCount, maxEncoderCount / 2));
         return new Parallelism(
                 threadCount,
                 Math.max(2, Math.min(maxEncoderCount, OrderedPipeline.getDefaultEncoderCount()) / threadCount));
     }
 
-    public static Parallelism ofFiles(int fileCount) {
-        return ofThreads(Math.min(fileCount, Runtime.getRuntime().availableProcessors()));
+    public static Parallelism ofFiles(int fileCount, Cut cut, int exporterCount) {
+        return ofThreads(Math.min(fileCount, Runtime.getRuntime().availableProcessors()), cut, exporterCount);
     }
 }

@@ -156,7 +156,7 @@ final class OfflineCutCommands {
                         }
                     }
                 }
-                Parallelism parallelism = Parallelism.ofFiles(groupsByFile.size());
+                Parallelism parallelism = Parallelism.ofFiles(groupsByFile.size(), cut, 1);
                 ParallelTasks.processAll(
                         groupsByFile.entrySet(),
                         parallelism.threadCount(),

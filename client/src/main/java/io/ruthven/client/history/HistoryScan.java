@@ -62,7 +62,9 @@ final class HistoryScan<T> implements Iterator<T> {
             pending.clear();
             nextPosition = page.nextPosition();
         } else if (page.nextPosition() > page.query().toPosition()) {
-            subrangeLength = Math.min(maxSubrangeLength, subrangeLength + subrangeLength / 16 + 1);
+            // Growth from the current length would compound over all pending pages before the first one overflows.
+            long fittedLength = page.query().toPosition() - page.query().fromPosition() + 1;
+            subrangeLength = Math.min(maxSubrangeLength, Math.max(subrangeLength, fittedLength + fittedLength / 4 + 1));
         } else {
             resumeSubrange(page);
         }

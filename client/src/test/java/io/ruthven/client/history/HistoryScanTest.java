@@ -51,7 +51,7 @@ class HistoryScanTest {
                         .boxed()
                         .flatMap(position -> Collections.nCopies(recordCounts.applyAsInt(position), position).stream())
                         .toList());
-        assertThat(prefetchedCount).isGreaterThanOrEqualTo((pageCount - 10) / 2);
+        assertThat(prefetchedCount).isGreaterThanOrEqualTo((pageCount - 10) * 2 / 3);
         assertThat(requests).hasSizeLessThan(2 * pageCount + 50);
     }
 

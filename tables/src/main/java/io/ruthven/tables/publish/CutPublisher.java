@@ -99,7 +99,7 @@ public final class CutPublisher {
     }
 
     private static void writeBatch(Cut batch, SliceWriter writer, int maxThreadCount) throws IOException {
-        Parallelism parallelism = Parallelism.ofThreads(maxThreadCount);
+        Parallelism parallelism = Parallelism.ofThreads(maxThreadCount, batch, 1);
         ParallelTasks.processAll(
                 IntStream.rangeClosed(
                                 batch.getSlices().first(), batch.getSlices().last())
