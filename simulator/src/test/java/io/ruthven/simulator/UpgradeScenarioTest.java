@@ -18,6 +18,7 @@ import io.ruthven.simulator.cluster.SimulatedCluster;
 import io.ruthven.simulator.cluster.SimulatedReplica;
 import io.ruthven.simulator.platform.Scheduler;
 import io.ruthven.simulator.workload.Workload;
+import io.ruthven.state.StateMachine;
 import io.ruthven.storage.sealed.SealedFileNames;
 import java.time.Duration;
 import java.time.LocalDate;
@@ -50,6 +51,15 @@ class UpgradeScenarioTest {
         awaitLeader();
         upgraded.restartWithVersion(1);
         auditCluster(workload);
+    }
+
+    @Test
+    void newClusterLogsNothingUntilItKnowsTheVersionOfEveryVoter() {
+        interruptFollowerAtTheFirstElection();
+        cluster.bootstrap();
+        cluster.runUntil("the genesis", () -> cluster.getModel().getPosition() > 0);
+
+        assertThat(cluster.getModel().getVersion()).isEqualTo(StateMachine.VERSION);
     }
 
     @Test
@@ -177,6 +187,20 @@ class UpgradeScenarioTest {
 
         c.restartWithVersion(2);
         auditCluster(workload);
+    }
+
+    private void interruptFollowerAtTheFirstElection() {
+        SimulatedReplica leader = cluster.findLeader().orElse(null);
+        if (leader == null) {
+            cluster.getScheduler().scheduleEvent(10_000, this::interruptFollowerAtTheFirstElection);
+            return;
+        }
+        SimulatedReplica follower = replicas.get(leader.equals(replicas.get(0)) ? 1 : 0);
+        follower.kill();
+        cluster.getScheduler().scheduleEvent(Duration.ofSeconds(3).toNanos(), () -> {
+            assertThat(cluster.getModel().getPosition()).isZero();
+            follower.start();
+        });
     }
 
     private Workload startAtVersion1() {

@@ -79,7 +79,7 @@ final class VoterRole implements ReplicaRole {
             InternalCommandProposer internalCommands) {
         peers.tick(nowNs);
         tolerance.tick();
-        internalCommands.proposeIfDue(peers.getCommonVersion());
+        internalCommands.proposeIfDue(peers.getCommonVersion(), peers.hasStatusOfEveryVoter());
         peers.getStallDetector().tick(isAdmissionStalled);
         health.tick(nowNs);
         standby.tick(nowNs);

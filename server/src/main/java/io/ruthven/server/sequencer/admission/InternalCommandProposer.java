@@ -92,10 +92,14 @@ public final class InternalCommandProposer {
         return schedule.getPosition();
     }
 
-    /** {@code commonVersion} is the highest state machine version that every voter accepts. */
-    public void proposeIfDue(int commonVersion) {
+    /** {@code commonVersion} is the highest state machine version that every voter accepts, and 1 unless {@code isEveryVoterKnown}. */
+    public void proposeIfDue(int commonVersion, boolean isEveryVoterKnown) {
         boolean isOutstanding = proposedTerm == raft.getTerm() && proposedIndex > raft.getAppliedIndex();
         if (isOutstanding || !applier.isCurrentLeader()) {
+            return;
+        }
+        // A new cluster must not book under the rules of version 1 because a voter is late.
+        if (!isEveryVoterKnown && applier.getState().getClusterId() == null) {
             return;
         }
         ShardCatalog shards = applier.getState().findShardCatalog();

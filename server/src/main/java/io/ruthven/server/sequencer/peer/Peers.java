@@ -272,6 +272,15 @@ public final class Peers {
         }
     }
 
+    public boolean hasStatusOfEveryVoter() {
+        for (PeerLink link : voterLinks) {
+            if (!link.isConnected()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Returns the highest state machine version that every voter is known to accept. */
     public int getCommonVersion() {
         int version = ownSupportedVersion;
