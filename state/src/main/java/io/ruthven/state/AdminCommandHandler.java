@@ -247,39 +247,9 @@ final class AdminCommandHandler {
                     BIND_ID_RECIPE,
                     SLICE_REPORT,
                     HEADER_REPORT -> {}
-            case PUT_INSTRUMENT,
-                    PUT_ACCOUNT,
-                    PUT_ACCOUNTS,
-                    SET_ATTRIBUTES,
-                    CREATE_PAST_CUT,
-                    CREATE_FORMAT_2_PAST_CUT,
-                    ADVANCE_LOG_TIME,
-                    DISMISS_PENDING,
-                    GENESIS,
-                    RESET_LOG_TIME,
-                    START_SHARDING,
-                    REGISTER_SHARD,
-                    ASSIGN_COPY -> applyCommand(command);
-            case UPDATE_INSTRUMENT,
-                    UPDATE_ACCOUNT,
-                    FILL,
-                    CANCEL,
-                    CORRECTION,
-                    GROUP,
-                    OPENING_POSITION,
-                    OPENING_BATCH,
-                    ADJUSTMENT,
-                    TRANSFER,
-                    EXPIRY,
-                    SPLIT,
-                    CHECKED_CANCEL,
-                    CHECKED_CORRECTION,
-                    DELIVERING_EXPIRY,
-                    REVERSAL,
-                    RETIREMENT,
-                    QUANTITY_CANCEL,
-                    ALIASED_GROUP ->
-                throw new IllegalArgumentException(command.getType() + " is not recorded as an administrative command");
+            // The others are replayed as they were applied. That switch is exhaustive, and refuses bookings and
+            // updates.
+            default -> applyCommand(command);
         }
     }
 

@@ -1,7 +1,6 @@
 package io.ruthven.state;
 
 import io.ruthven.protocol.command.Account;
-import io.ruthven.protocol.command.Attributes;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.ReleaseRows;
 import io.ruthven.protocol.command.Result;
@@ -14,7 +13,7 @@ import io.ruthven.protocol.command.WatchRows;
 import io.ruthven.protocol.command.WatchTarget;
 import io.ruthven.protocol.cut.AccountEntry;
 import io.ruthven.protocol.cut.RowKey;
-import io.ruthven.protocol.feed.ChangeSink;
+import io.ruthven.protocol.feed.RoutingSink;
 import io.ruthven.protocol.slice.Slices;
 import io.ruthven.rows.position.Balance;
 import io.ruthven.rows.position.PagePool;
@@ -123,31 +122,6 @@ final class ShardedFixture {
     }
 
     private void applyRecord(HistoryRecord record) {
-        extractor.extractChanges(record, new ChangeSink() {
-            @Override
-            public void addDelta(long key, int tradeDate, int scales, long quantity, long cashHigh, long cashLow) {
-                getSlice(RowKey.getAccountId(key)).addDelta(key, tradeDate, scales, quantity, cashHigh, cashLow);
-            }
-
-            @Override
-            public void removeRow(long key) {
-                getSlice(RowKey.getAccountId(key)).removeRow(key);
-            }
-
-            @Override
-            public void clearOpening(long key, int epochDay) {
-                getSlice(RowKey.getAccountId(key)).clearOpening(key, epochDay);
-            }
-
-            @Override
-            public void putAccount(Account account) {
-                getSlice(account.id()).putAccount(account);
-            }
-
-            @Override
-            public void setAttributes(int accountId, Attributes changes) {
-                getSlice(accountId).setAttributes(accountId, changes);
-            }
-        });
+        extractor.extractChanges(record, (RoutingSink) this::getSlice);
     }
 }

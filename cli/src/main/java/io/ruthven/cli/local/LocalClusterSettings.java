@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * How to create a {@link LocalCluster}. Setting names omit the {@code server.} prefix of cluster.properties.
@@ -58,108 +59,63 @@ public record LocalClusterSettings(
 
     /** Returns a copy with {@code count} shard servers, or none for 0. */
     public LocalClusterSettings withShardCount(int count) {
-        return new LocalClusterSettings(
-                replicaCount,
-                learnerCount,
-                count,
-                sliceCount,
-                basePort,
-                tls,
-                serverSettings,
-                replicaSettings,
-                jvmOptions);
+        return copyWith(draft -> draft.shardCount = count);
     }
 
     public LocalClusterSettings withSliceCount(int count) {
-        return new LocalClusterSettings(
-                replicaCount,
-                learnerCount,
-                shardCount,
-                count,
-                basePort,
-                tls,
-                serverSettings,
-                replicaSettings,
-                jvmOptions);
+        return copyWith(draft -> draft.sliceCount = count);
     }
 
     public LocalClusterSettings withReplicaCount(int count) {
-        return new LocalClusterSettings(
-                count,
-                learnerCount,
-                shardCount,
-                sliceCount,
-                basePort,
-                tls,
-                serverSettings,
-                replicaSettings,
-                jvmOptions);
+        return copyWith(draft -> draft.replicaCount = count);
     }
 
     public LocalClusterSettings withLearnerCount(int count) {
-        return new LocalClusterSettings(
-                replicaCount,
-                count,
-                shardCount,
-                sliceCount,
-                basePort,
-                tls,
-                serverSettings,
-                replicaSettings,
-                jvmOptions);
+        return copyWith(draft -> draft.learnerCount = count);
     }
 
     public LocalClusterSettings withTls(boolean enabled) {
-        return new LocalClusterSettings(
-                replicaCount,
-                learnerCount,
-                shardCount,
-                sliceCount,
-                basePort,
-                enabled,
-                serverSettings,
-                replicaSettings,
-                jvmOptions);
+        return copyWith(draft -> draft.tls = enabled);
     }
 
     public LocalClusterSettings withServerSetting(String name, String value) {
-        return new LocalClusterSettings(
-                replicaCount,
-                learnerCount,
-                shardCount,
-                sliceCount,
-                basePort,
-                tls,
-                copyWithEntry(serverSettings, name, value),
-                replicaSettings,
-                jvmOptions);
+        return copyWith(draft -> draft.serverSettings = copyWithEntry(serverSettings, name, value));
     }
 
     public LocalClusterSettings withReplicaSetting(int replicaId, String name, String value) {
         Map<String, String> overrides = copyWithEntry(replicaSettings.getOrDefault(replicaId, Map.of()), name, value);
-        return new LocalClusterSettings(
-                replicaCount,
-                learnerCount,
-                shardCount,
-                sliceCount,
-                basePort,
-                tls,
-                serverSettings,
-                copyWithEntry(replicaSettings, replicaId, overrides),
-                jvmOptions);
+        return copyWith(draft -> draft.replicaSettings = copyWithEntry(replicaSettings, replicaId, overrides));
     }
 
     public LocalClusterSettings withJvmOptions(String... options) {
+        return copyWith(draft -> draft.jvmOptions = List.of(options));
+    }
+
+    private LocalClusterSettings copyWith(Consumer<Draft> change) {
+        Draft draft = new Draft();
+        change.accept(draft);
         return new LocalClusterSettings(
-                replicaCount,
-                learnerCount,
-                shardCount,
-                sliceCount,
+                draft.replicaCount,
+                draft.learnerCount,
+                draft.shardCount,
+                draft.sliceCount,
                 basePort,
-                tls,
-                serverSettings,
-                replicaSettings,
-                List.of(options));
+                draft.tls,
+                draft.serverSettings,
+                draft.replicaSettings,
+                draft.jvmOptions);
+    }
+
+    /** A mutable copy of the components. */
+    private final class Draft {
+        int replicaCount = replicaCount();
+        int learnerCount = learnerCount();
+        int shardCount = shardCount();
+        int sliceCount = sliceCount();
+        boolean tls = tls();
+        Map<String, String> serverSettings = serverSettings();
+        Map<Integer, Map<String, String>> replicaSettings = replicaSettings();
+        List<String> jvmOptions = jvmOptions();
     }
 
     private static <K extends Comparable<K>, V> Map<K, V> copyWithEntry(Map<K, V> map, K key, V value) {

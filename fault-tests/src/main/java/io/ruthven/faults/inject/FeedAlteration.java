@@ -2,12 +2,11 @@ package io.ruthven.faults.inject;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
-import io.ruthven.protocol.command.Account;
-import io.ruthven.protocol.command.Attributes;
 import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.feed.ChangeCodec;
 import io.ruthven.protocol.feed.ChangeSink;
 import io.ruthven.protocol.feed.FeedPage;
+import io.ruthven.protocol.feed.RoutingSink;
 import io.ruthven.protocol.slice.RowDigest;
 import io.ruthven.protocol.slice.Slices;
 import io.ruthven.protocol.wire.Frame;
@@ -58,11 +57,16 @@ final class FeedAlteration {
         return new FeedPage.Section(section.slice(), writer.getArray(), 0, writer.getLength());
     }
 
-    private final class AlteringSink implements ChangeSink {
+    private final class AlteringSink implements RoutingSink {
         private final ChangeSink output;
 
         AlteringSink(ChangeSink output) {
             this.output = output;
+        }
+
+        @Override
+        public ChangeSink selectSink(int accountId) {
+            return output;
         }
 
         @Override
@@ -71,26 +75,6 @@ final class FeedAlteration {
             int bucket = Slices.getBucket(RowKey.getAccountId(key));
             digestErrors[bucket] = RowDigest.addTerms(digestErrors[bucket], RowDigest.computeRowTerm(key, 1, 0, 0));
             hasAltered = true;
-        }
-
-        @Override
-        public void removeRow(long key) {
-            output.removeRow(key);
-        }
-
-        @Override
-        public void clearOpening(long key, int epochDay) {
-            output.clearOpening(key, epochDay);
-        }
-
-        @Override
-        public void putAccount(Account account) {
-            output.putAccount(account);
-        }
-
-        @Override
-        public void setAttributes(int accountId, Attributes changes) {
-            output.setAttributes(accountId, changes);
         }
 
         @Override

@@ -1,18 +1,15 @@
 package io.ruthven.server.feed;
 
 import io.ruthven.protocol.ByteWriter;
-import io.ruthven.protocol.command.Account;
-import io.ruthven.protocol.command.Attributes;
-import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.feed.ChangeCodec;
-import io.ruthven.protocol.feed.ChangeSink;
 import io.ruthven.protocol.feed.FeedEvent;
+import io.ruthven.protocol.feed.RoutingSink;
 import io.ruthven.protocol.slice.Slices;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes changes into one buffer per bucket. Reusable. */
-final class ChunkBuilder implements ChangeSink {
+final class ChunkBuilder implements RoutingSink {
     /** A busy account can fill a chunk alone, but its bucket does not keep such a buffer. */
     private static final int MAX_RETAINED_BUCKET_BYTES = 64 << 10;
 
@@ -24,31 +21,6 @@ final class ChunkBuilder implements ChangeSink {
 
     ChunkBuilder() {
         Arrays.setAll(buckets, bucket -> new ChangeCodec(new ByteWriter()));
-    }
-
-    @Override
-    public void addDelta(long key, int tradeDate, int scales, long quantity, long cashHigh, long cashLow) {
-        selectAccount(RowKey.getAccountId(key)).addDelta(key, tradeDate, scales, quantity, cashHigh, cashLow);
-    }
-
-    @Override
-    public void removeRow(long key) {
-        selectAccount(RowKey.getAccountId(key)).removeRow(key);
-    }
-
-    @Override
-    public void clearOpening(long key, int epochDay) {
-        selectAccount(RowKey.getAccountId(key)).clearOpening(key, epochDay);
-    }
-
-    @Override
-    public void putAccount(Account account) {
-        selectAccount(account.id()).putAccount(account);
-    }
-
-    @Override
-    public void setAttributes(int accountId, Attributes changes) {
-        selectAccount(accountId).setAttributes(accountId, changes);
     }
 
     @Override
@@ -77,7 +49,8 @@ final class ChunkBuilder implements ChangeSink {
         return new FeedChunk(start, end, bytes, offsets, event);
     }
 
-    private ChangeCodec selectAccount(int accountId) {
+    @Override
+    public ChangeCodec selectSink(int accountId) {
         return selectBucket(Slices.getBucket(accountId));
     }
 

@@ -3,12 +3,12 @@ package io.ruthven.simulator.cluster;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
-import io.ruthven.protocol.command.Attributes;
 import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.feed.ChangeCodec;
 import io.ruthven.protocol.feed.ChangeDigests;
 import io.ruthven.protocol.feed.ChangeSink;
 import io.ruthven.protocol.feed.FeedPage;
+import io.ruthven.protocol.feed.RoutingSink;
 import io.ruthven.protocol.slice.RowDigest;
 import io.ruthven.protocol.slice.Slices;
 import io.ruthven.protocol.wire.Frame;
@@ -146,11 +146,16 @@ public final class FeedInterceptor implements FrameInterceptor {
         return error;
     }
 
-    private final class AlteringSink implements ChangeSink {
+    private final class AlteringSink implements RoutingSink {
         private final ChangeSink output;
 
         AlteringSink(ChangeSink output) {
             this.output = output;
+        }
+
+        @Override
+        public ChangeSink selectSink(int accountId) {
+            return output;
         }
 
         @Override
@@ -194,21 +199,6 @@ public final class FeedInterceptor implements FrameInterceptor {
             if (!dropsChecks || check == ChangeDigests.START_CHECK) {
                 output.checkChanges(bucket, check);
             }
-        }
-
-        @Override
-        public void removeRow(long key) {
-            output.removeRow(key);
-        }
-
-        @Override
-        public void clearOpening(long key, int epochDay) {
-            output.clearOpening(key, epochDay);
-        }
-
-        @Override
-        public void setAttributes(int accountId, Attributes changes) {
-            output.setAttributes(accountId, changes);
         }
     }
 }
