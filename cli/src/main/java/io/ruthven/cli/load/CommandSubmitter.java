@@ -49,7 +49,7 @@ final class CommandSubmitter implements CommandSpool.Visitor, ResultListener {
 
     @Override
     public void onRejection(long lineNumber, int rowCount, Reason reason, String description) {
-        report.describeRejection(lineNumber, reason, description);
+        report.describeRejection(lineNumber, description);
         onKnownResult(lineNumber, rowCount, Result.ofRejected(reason));
     }
 

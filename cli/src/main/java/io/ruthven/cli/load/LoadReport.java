@@ -13,8 +13,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
@@ -36,6 +38,7 @@ final class LoadReport implements ResultWindow.Listener {
     private final long[] rowCountsByStatus = new long[Status.values().length];
     private final Set<Long> describedLineNumbers = new HashSet<>();
     private final RejectionExplainer explainer = new RejectionExplainer();
+    private final Map<Long, String> rejectionDescriptions = new HashMap<>();
     private final Queue<UnknownName> unknownNames = new ArrayDeque<>();
     private @Nullable Set<Long> failedLineNumbers;
     private long rowNumber;
@@ -69,7 +72,10 @@ final class LoadReport implements ResultWindow.Listener {
     public void onResult(long lineNumber, int rowCount, Result commandResult) {
         Result result = convertPlaceholderResult(lineNumber, commandResult);
         rowCountsByStatus[result.status().getCode()] += rowCount;
-
+        String description = result.isSuccess() ? null : rejectionDescriptions.remove(lineNumber);
+        if (description != null && claimDescription(lineNumber)) {
+            printFailure(description, result);
+        }
         if (failedLineNumbers != null && !result.isSuccess()) {
             failedLineNumbers.add(lineNumber);
         }
@@ -149,11 +155,9 @@ final class LoadReport implements ResultWindow.Listener {
         checksRebookings = true;
     }
 
-    /** Describes a local rejection, which unlike its result names the field and the value. */
-    void describeRejection(long lineNumber, Reason reason, String description) {
-        if (claimDescription(lineNumber)) {
-            printFailure(description, Result.ofRejected(reason));
-        }
+    /** Announces a local rejection, whose {@code description} names the field and the value. It is printed in input order. */
+    void describeRejection(long lineNumber, String description) {
+        rejectionDescriptions.put(lineNumber, description);
     }
 
     /** Announces that the result of {@code lineNumber} will be that of a placeholder. */
