@@ -16,3 +16,12 @@ sent a later date before its backlog, and closed the date for both.
   bookings fails the other way: a weekday on which only the silent source traded would close. So only idle Saturdays and Sundays are skipped.
 - `eod` reads the statements before the summary. In the other order a source could book and finish between the two reads, and the archive would need a second attempt.
 - A Logout does not show that the venue has no more reports of a date. [fix-id-recipe.md](fix-id-recipe.md) has the FIX gateway's rule.
+
+## Requiring a statement
+
+An undefined source that has never booked leaves the same log as one that does not exist, so only two changes could end its known issue.
+
+| Option | Outcome |
+| --- | --- |
+| `eod` closes nothing without a defined source, `--finished-sources` or `--confirm` | Prototyped as one condition in `ClosingGuard.selectFirstOpenDate`. Every schedule written for 0.3.0 stops closing dates, and so stops archiving and freeing disk space. 6 of 38 reproductions of earlier faults that run `eod` then fail. Ending the known issue thus conflicts with keeping those passing, and the default stays |
+| The cluster books a fill of a closed date under the first open one | Needs the closed date's IDs, whose release is the purpose of closing. Not built |

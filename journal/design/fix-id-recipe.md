@@ -41,3 +41,11 @@ that among a session's last 4,096 fills, and also a copy that lacks its OrderID.
 
 A command for the operator would not know whether the session is connected. The gateway does, but a Logon or a report proves nothing: a venue sends its queue after
 the Logon, with new sending times. An unsolicited Heartbeat in sequence shows an empty queue, so it finishes the dates before `RuthvenFinishTime`.
+
+## New clusters
+
+A new cluster still reached `17,54` in three ways: by the setting, by a gateway or store of 0.3.0, and under default settings if a file was loaded before the first report.
+A log whose first command is a genesis of version 4 now rejects every recipe and group with aliases. That needs no new state.
+
+**Wrong guess.** I first gave the loaded date the default recipe. An existing test loads `E1:5` and showed that this doubles such a file, as `17,54` had doubled one with
+`E1:2:A`. Either guess is wrong for somebody, so the reports now stay unbooked until the recipe is stated.

@@ -51,6 +51,9 @@ final class RecipeCache {
                 cluster.findRecipe(source, date).ifPresent(text -> recipesByDate.put(date, FillIdRecipe.parse(text)));
                 boundDates.add(date);
                 LOG.info("the IDs of trade date {} have the recipe {}", date, getRecipe(date));
+            } else if (result.reason() == Reason.ID_RECIPE_DIFFERS && identity.ownRecipe.hasAliases()) {
+                // The cluster rejects the reports too, as it does under an earlier recipe with aliases.
+                recipesByDate.remove(date);
             } else if (result.reason() != Reason.DATE_CLOSED && !boundDates.contains(date)) {
                 // State machine version 3 has no recipes. After any other rejection, the date's reports are refused
                 // too.

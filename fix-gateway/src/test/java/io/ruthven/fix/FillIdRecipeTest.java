@@ -137,6 +137,7 @@ class FillIdRecipeTest {
 
     @Test
     void sessionOfAnEarlierReleaseKeepsItsRecipeUntilAnotherIsStated() throws Exception {
+        cluster.isUpgraded = true;
         GatewaySettings settings = loadSettings("only", "");
         Files.createDirectories(settings.storeDirectory);
         Files.writeString(settings.getSessionPath("identity"), "RuthvenFillIdTags=17,54\nRuthvenSource=7\n");
@@ -156,7 +157,45 @@ class FillIdRecipeTest {
     }
 
     @Test
+    void fileThatPrecedesTheFirstReportOfANewClusterNeedsAStatedRecipe() throws Exception {
+        cluster.submit(createFill("E1:2:A")).join();
+
+        assertThat(bookReports("only", "", FILL + "37=A|" + SHORT_SALE, FILL + "37=B|" + SHORT_SALE))
+                .hasSize(2)
+                .allMatch(reason -> reason.contains("RuthvenFillIdTags"));
+        assertThat(new GatewayStore(loadSettings("only", NEW_RECIPE)).replayReports(cluster))
+                .isEqualTo(new ReportCounts(1, 1, 0, 0));
+        assertThat(cluster.appliedIds).containsExactly("E1:2:A", "E1:2:B");
+    }
+
+    @Test
+    void backdatedFileOfANewClusterHasTheRecipeOfTheSession() throws Exception {
+        bookReports("only", "", FILL + "37=A|" + SALE.replace("20260303", "20260304"));
+        cluster.submit(createFill("E2:2:A")).join();
+
+        assertThat(bookReports("only", "", "17=E2|150=F|37=A|" + SHORT_SALE)).isEmpty();
+        assertThat(cluster.getQuantity()).isEqualTo(-200);
+    }
+
+    @Test
+    void newClusterBooksNothingUnderSideCodesUntilTheRecipeIsReplaced() throws Exception {
+        assertThat(bookReports(
+                        "only",
+                        "RuthvenFillIdTags=17,54",
+                        FILL + "37=A|" + SHORT_SALE,
+                        "17=C1|19=E1|150=G|37=A|" + SHORT_SALE.replace("32=100", "32=7")))
+                .hasSize(2)
+                .allMatch(reason -> reason.contains("'direction' instead of 54"));
+        assertThat(cluster.appliedIds).isEmpty();
+
+        assertThat(new GatewayStore(loadSettings("only", "")).replayReports(cluster))
+                .isEqualTo(new ReportCounts(2, 0, 0, 0));
+        assertThat(cluster.getQuantity()).isEqualTo(-7);
+    }
+
+    @Test
     void gatewayOfAnEarlierReleaseCannotBookBesideTheNewRecipe() throws Exception {
+        cluster.isUpgraded = true;
         bookReports("only", "", FILL + "37=A|" + SHORT_SALE);
 
         assertThat(cluster.submit(new Group(List.of(createFill("E1:5")), new AliasCheck(3, 3, "2564", 1, 0, false)))

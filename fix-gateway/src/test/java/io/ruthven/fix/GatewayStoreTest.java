@@ -106,6 +106,7 @@ class GatewayStoreTest {
     void fillWithRawSideInItsIdStaysADuplicateAndCanBeCancelled(String fillSide, String cancelSide, int version)
             throws Exception {
         FillId id = createId("E1:" + fillSide);
+        cluster.isUpgraded = true;
         cluster.version = version;
         cluster.submit(Fill.of(id, 1, 10, new BigDecimal(-100), new BigDecimal("10.5")))
                 .join();

@@ -4,6 +4,7 @@ import io.ruthven.protocol.command.BindIdRecipe;
 import io.ruthven.protocol.command.DefineSource;
 import io.ruthven.protocol.command.DefinedSource;
 import io.ruthven.protocol.command.FinishDate;
+import io.ruthven.protocol.command.IdRecipe;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SourceStatistics;
@@ -42,16 +43,25 @@ record SourceRules(Catalogs catalogs) {
         if (catalogs.getClosedDates().isClosed((int) binding.tradeDate().toEpochDay())) {
             return Result.ofRejected(Reason.DATE_CLOSED);
         }
+        boolean allowsAliases = catalogs.getLog().allowsAliases();
         SourceRecipes recipes = catalogs.getSources().getRecipes(binding.source());
+        // A gateway that states no recipe assumes aliases. That rejects only a source's first binding, which it can
+        // still restate.
+        IdRecipe earlierRecipe = !allowsAliases && binding.earlierRecipe().hasAliases() && !recipes.isEmpty()
+                ? binding.recipe()
+                : binding.earlierRecipe();
         for (SourceStatistics totals : statistics) {
             if (totals.source() == binding.source()) {
                 recipes = recipes.withRecipe(
                         totals.tradeDate(),
-                        Objects.requireNonNullElse(recipes.findRecipe(totals.tradeDate()), binding.earlierRecipe()));
+                        Objects.requireNonNullElse(recipes.findRecipe(totals.tradeDate()), earlierRecipe));
             }
         }
-        catalogs.setSources(
-                catalogs.getSources().withRecipes(recipes.withRecipe(binding.tradeDate(), binding.recipe())));
+        recipes = recipes.withRecipe(binding.tradeDate(), binding.recipe());
+        if (!allowsAliases && recipes.hasAliases()) {
+            return Result.ofRejected(Reason.ID_RECIPE_DIFFERS);
+        }
+        catalogs.setSources(catalogs.getSources().withRecipes(recipes));
         return Result.ofApplied(catalogs.getLog().getPosition());
     }
 

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** An execution is booked under one of its aliases, and no order's trade is taken for another's. Order 0 is unknown. */
 class AliasRulesTest {
-    private final StateFixture state = new StateFixture();
+    private final StateFixture state = StateFixture.createUpgraded();
 
     @ParameterizedTest
     @CsvSource({

@@ -148,7 +148,7 @@ class ChangeExtractorTest {
     }
 
     private void compareTables(int seed, LongFunction<List<Command>> generator) {
-        StateFixture state = new StateFixture();
+        StateFixture state = seed % 2 == 0 ? new StateFixture() : StateFixture.createUpgraded();
         FedTable table = new FedTable(state);
         for (int step = 0; step < 100; step++) {
             for (Command command : generator.apply(state.machine.getPosition())) {

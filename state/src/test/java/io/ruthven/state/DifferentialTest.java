@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** One state machine never restarts and takes no fast path. The other applies batches and is restored at each checkpoint. */
@@ -27,7 +28,8 @@ class DifferentialTest {
     @Test
     void resultsHistoryCheckpointsAndRebuiltCutsDependOnTheLogAlone() {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
-            compareMachines(seed, new TinyBookGenerator(seed)::generateCommands);
+            compareMachines(seed, new TinyBookGenerator(seed)::generateCommands, StateFixture::new);
+            compareMachines(seed, new TinyBookGenerator(seed)::generateCommands, StateFixture::createUpgraded);
         }
 
         assertThat(generatedTypes).containsExactlyInAnyOrder(CommandType.values());
@@ -36,7 +38,7 @@ class DifferentialTest {
     @Test
     void everyOutcomeOfAnAliasCheckDependsOnTheLogAlone() {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
-            compareMachines(seed, new TinyBookGenerator(seed)::generateAliasCommands);
+            compareMachines(seed, new TinyBookGenerator(seed)::generateAliasCommands, StateFixture::createUpgraded);
         }
 
         assertThat(aliasOutcomes)
@@ -49,9 +51,9 @@ class DifferentialTest {
                         "REJECTED AMBIGUOUS_ALIAS");
     }
 
-    private void compareMachines(int seed, LongFunction<List<Command>> generator) {
-        StateFixture reference = new StateFixture();
-        StateFixture restored = new StateFixture();
+    private void compareMachines(int seed, LongFunction<List<Command>> generator, Supplier<StateFixture> factory) {
+        StateFixture reference = factory.get();
+        StateFixture restored = factory.get();
         ByteWriter batch = new ByteWriter();
         List<Result> expected = new ArrayList<>();
         for (boolean isLast = false; !isLast; ) {

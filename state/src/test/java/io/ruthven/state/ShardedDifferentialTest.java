@@ -39,7 +39,6 @@ class ShardedDifferentialTest {
                 .contains(
                         CommandType.FILL,
                         CommandType.GROUP,
-                        CommandType.ALIASED_GROUP,
                         CommandType.OPENING_POSITION,
                         CommandType.OPENING_BATCH,
                         CommandType.ADJUSTMENT,
@@ -50,6 +49,8 @@ class ShardedDifferentialTest {
                         CommandType.RETIREMENT,
                         CommandType.REVERSAL,
                         CommandType.UPDATE_ACCOUNT);
+        // A sharded cluster always begins with version 4.
+        assertThat(outcomes).contains("ALIASED_GROUP ID_RECIPE_DIFFERS").doesNotContain("ALIASED_GROUP APPLIED");
         assertThat(listTypes("UNSUPPORTED_WHEN_SHARDED"))
                 .isSubsetOf(CommandType.CREATE_FORMAT_2_PAST_CUT, CommandType.CHECKSUM_REPORT);
         assertThat(listTypes("APPLIED"))
@@ -76,7 +77,6 @@ class ShardedDifferentialTest {
                 .contains(
                         CommandType.FILL,
                         CommandType.GROUP,
-                        CommandType.ALIASED_GROUP,
                         CommandType.CORRECTION,
                         CommandType.ADJUSTMENT,
                         CommandType.TRANSFER,

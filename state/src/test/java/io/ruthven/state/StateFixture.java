@@ -90,6 +90,11 @@ final class StateFixture implements StateListener {
         Commands.INSTRUMENTS.forEach(instrument -> requireApplied(new PutInstrument(instrument)));
     }
 
+    /** Returns a machine that began with version 3, and therefore accepts aliases. */
+    static StateFixture createUpgraded() {
+        return new StateFixture(3, new Genesis(new UUID(1, 2), 42, StateMachine.VERSION), new Checkpoint());
+    }
+
     Result applyCommand(Command command) {
         return applyBytes(command.toBytes()).get(0);
     }

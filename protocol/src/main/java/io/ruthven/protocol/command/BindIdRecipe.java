@@ -8,7 +8,8 @@ import java.time.LocalDate;
  * Gives {@code tradeDate} the {@code recipe}, unless {@code source} has a recipe or a booking of that date. A date's recipe never
  * changes, so every gateway of the source that reads it after this command builds the same IDs.
  *
- * @param earlierRecipe that of the bookings that precede the source's first recipe
+ * @param earlierRecipe that of the bookings that precede the source's first recipe. A cluster that began with version 4 rejects the
+ *     command if any date would get a recipe with aliases
  */
 public record BindIdRecipe(int source, LocalDate tradeDate, IdRecipe recipe, IdRecipe earlierRecipe)
         implements Command {

@@ -90,7 +90,7 @@ public enum Reason {
             "cut format 1 holds about 256 million rows at 10 per account, and the book is larger; nothing was pinned, so request format 2",
             UNSUPPORTED_VERSION),
     ID_RECIPE_DIFFERS(
-            "the source builds the IDs of this trade date by another recipe; replay the report with a gateway of this release",
+            "the ID recipe differs from that of the trade date, has tag 54 in a cluster that began with version 4, or is not stated although the source has loaded fills; replay the report with a gateway of this release and RuthvenFillIdTags, with 'direction' instead of 54",
             FORBIDDEN),
     TOO_MANY_ATTRIBUTES("a cluster has at most 16 attribute names for accounts, and 16 for instruments", MALFORMED),
     ATTRIBUTE_NAME_TAKEN("accounts and instruments cannot have attributes of the same name", CONTENTS_DIFFER),

@@ -375,7 +375,7 @@ public final class Ledger {
     }
 
     private Result applyAliasedGroup(Group group, AliasRules rules, String principal) {
-        if (rules.contradictsRecipe(catalogs.getSources())) {
+        if (!catalogs.getLog().allowsAliases() || rules.contradictsRecipe(catalogs.getSources())) {
             context.recorder().recordCommand(group, Result.ofRejected(Reason.FORBIDDEN), principal);
             return Result.ofRejected(Reason.ID_RECIPE_DIFFERS);
         }

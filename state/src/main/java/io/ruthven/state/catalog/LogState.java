@@ -18,6 +18,8 @@ public final class LogState {
     /** At {@code position}, log time went back from {@code fromMicros} to {@code toMicros}. */
     public record TimeReset(long position, long fromMicros, long toMicros) {}
 
+    private static final long FIRST_POSITION = 1;
+
     private long position;
     private long timestampMicros;
     private long leaderTimeMicros;
@@ -107,6 +109,11 @@ public final class LogState {
     /** Returns the position of the genesis that raised the version above 3, or 0 before that. */
     public long getVersion4Position() {
         return version4Position;
+    }
+
+    /** Returns whether one execution may have several IDs. Only a cluster that began before version 4 has such bookings to continue. */
+    public boolean allowsAliases() {
+        return version4Position != FIRST_POSITION;
     }
 
     /** Adopts the cluster ID and any higher version of {@code next}. The first hash seed stays: indexes depend on it. */

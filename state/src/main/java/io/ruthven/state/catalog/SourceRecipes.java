@@ -30,6 +30,14 @@ public final class SourceRecipes {
         return entry == null ? null : entry.getValue();
     }
 
+    public boolean isEmpty() {
+        return recipesByDate.isEmpty();
+    }
+
+    public boolean hasAliases() {
+        return recipesByDate.values().stream().anyMatch(IdRecipe::hasAliases);
+    }
+
     /** Has no effect if {@code tradeDate} has a recipe of its own. */
     public SourceRecipes withRecipe(LocalDate tradeDate, IdRecipe recipe) {
         if (recipesByDate.containsKey(tradeDate)) {
