@@ -9,7 +9,10 @@ import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.ReferenceFilter;
 import io.ruthven.protocol.wire.RequestFailedException;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 
@@ -50,17 +53,34 @@ public final class NameResolver {
 
     /** Lists the accounts that a {@link ReferenceFilter} with these arguments selects. */
     public CompletableFuture<List<Account>> selectAccounts(List<String> keys, boolean includesNumericNames) {
-        ReferenceFilter filter = new ReferenceFilter(Query.Table.ACCOUNTS, keys, includesNumericNames);
-        return client.query(new Query.Lookup(filter))
-                .thenApply(answer -> filter.selectAccounts(new ByteReader(answer.value()).readList(Account::decode)));
+        return selectEntries(
+                new ReferenceFilter(Query.Table.ACCOUNTS, keys, includesNumericNames),
+                (filter, answer) -> filter.selectAccounts(answer.readList(Account::decode)),
+                Account::id);
     }
 
     /** Does the same for instruments. */
     public CompletableFuture<List<Instrument>> selectInstruments(List<String> keys, boolean includesNumericNames) {
-        ReferenceFilter filter = new ReferenceFilter(Query.Table.INSTRUMENTS, keys, includesNumericNames);
-        return client.query(new Query.Lookup(filter))
-                .thenApply(answer ->
-                        filter.selectInstruments(new ByteReader(answer.value()).readList(Instrument::decode)));
+        return selectEntries(
+                new ReferenceFilter(Query.Table.INSTRUMENTS, keys, includesNumericNames),
+                (filter, answer) -> filter.selectInstruments(answer.readList(Instrument::decode)),
+                Instrument::id);
+    }
+
+    /** Sends the requests in turn, because each takes as many open reads of the shard servers as it may. */
+    private <T> CompletableFuture<List<T>> selectEntries(
+            ReferenceFilter filter,
+            BiFunction<ReferenceFilter, ByteReader, List<T>> decoder,
+            Function<T, Integer> idGetter) {
+        Map<Integer, T> entriesById = new TreeMap<>();
+        CompletableFuture<Void> completion = CompletableFuture.completedFuture(null);
+        for (ReferenceFilter part : filter.divideIntoRequests()) {
+            completion = completion
+                    .thenCompose(unused -> client.query(new Query.Lookup(part)))
+                    .thenAccept(answer -> decoder.apply(part, new ByteReader(answer.value()))
+                            .forEach(entry -> entriesById.put(idGetter.apply(entry), entry)));
+        }
+        return completion.thenApply(unused -> List.copyOf(entriesById.values()));
     }
 
     private static <T> T selectOne(

@@ -63,8 +63,12 @@ public final class PositionReads {
     }
 
     CompletableFuture<ReadStream<Account>> openAccounts() {
-        return calls.startCall(() -> reader.openRead(new Selection.Accounts(List.of(), Selection.Accounts.Scope.ALL), 0)
-                .thenApply(read -> ReadStream.ofAccounts(read, calls::trackCall)));
+        return openAccounts(new Selection.Accounts(List.of(), Selection.Accounts.Scope.ALL));
+    }
+
+    public CompletableFuture<ReadStream<Account>> openAccounts(Selection.Accounts selection) {
+        return calls.startCall(
+                () -> reader.openRead(selection, 0).thenApply(read -> ReadStream.ofAccounts(read, calls::trackCall)));
     }
 
     /** Must be called on the loop. */

@@ -6,10 +6,12 @@ import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -313,6 +315,23 @@ public final class CsvInput implements AutoCloseable {
     /** Returns whether the translated texts of {@code fields} match in any row. It scans once per {@code predicate} instance. */
     public boolean hasRow(List<CsvField> fields, Predicate<List<String>> predicate) {
         return scanner.hasRow(fields, predicate);
+    }
+
+    /** Returns the texts of {@code fields} in all rows without checking them, or nothing if there are over {@code maxRowCount} rows. */
+    public Optional<List<String>> listDistinctTexts(List<CsvField> fields, int maxRowCount) {
+        Set<String> texts = new LinkedHashSet<>();
+        int[] rowCount = {0};
+        try {
+            if (hasRow(fields, row -> {
+                texts.addAll(row);
+                return ++rowCount[0] > maxRowCount;
+            })) {
+                return Optional.empty();
+            }
+        } catch (CsvException e) {
+            // The reader of the rows reports it, after any error of an earlier row.
+        }
+        return Optional.of(List.copyOf(texts));
     }
 
     /** Returns the stated zone of times without an offset. */

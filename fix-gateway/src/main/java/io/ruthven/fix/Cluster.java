@@ -1,6 +1,7 @@
 package io.ruthven.fix;
 
 import io.ruthven.client.HistoryToken;
+import io.ruthven.client.NameResolver;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Account;
@@ -33,7 +34,8 @@ public interface Cluster {
         return commands.stream().map(this::submit).toList();
     }
 
-    List<Account> fetchAccounts();
+    /** Returns at least the accounts that have one of {@code names}, each once. */
+    List<Account> fetchAccounts(List<String> names);
 
     List<Instrument> fetchInstruments();
 
@@ -71,8 +73,8 @@ public interface Cluster {
             }
 
             @Override
-            public List<Account> fetchAccounts() {
-                return Futures.awaitResult(client.listAccounts()).value();
+            public List<Account> fetchAccounts(List<String> names) {
+                return Futures.awaitResult(new NameResolver(client).selectAccounts(names, false));
             }
 
             @Override

@@ -1,5 +1,7 @@
 package io.ruthven.fix;
 
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,11 +51,21 @@ final class NameCache {
         }
     }
 
-    /** Reloads the reference data and the map files, or returns false within a second of that. */
+    void prefetchAccounts(List<String> messages) {
+        NameDirectory current = names;
+        current.accounts()
+                .prefetchNames(
+                        messages,
+                        settings.accountTag,
+                        current.mappedAccountIds().keySet());
+    }
+
+    /** Reloads the map files and, if they or the reference data have changed, the names. Returns false within a second of that. */
     synchronized boolean reloadNames() {
         if (System.nanoTime() - loadedNs < MIN_RELOAD_INTERVAL_NS) {
             return false;
         }
+        List<Object> previousMaps = listMapStates();
         try {
             readMaps();
             mapError = null;
@@ -62,14 +74,20 @@ final class NameCache {
             LOG.error("reports are unbooked until the map file is valid: {}", mapError);
         }
         try {
-            names = loadNames();
+            if (!previousMaps.equals(listMapStates())) {
+                referencePosition = UNKNOWN_POSITION;
+            }
+            synchronizeNames();
         } catch (RuntimeException e) {
-            // No batch may use the previous maps.
-            referencePosition = UNKNOWN_POSITION;
+            // The next batch repeats the load, so none uses the previous maps.
             LOG.warn("cannot reload account names and symbols: {}", e.getMessage());
         }
         loadedNs = System.nanoTime();
         return true;
+    }
+
+    private List<Object> listMapStates() {
+        return List.of(accountMap, symbolMap, Optional.ofNullable(mapError));
     }
 
     private void readMaps() {
@@ -81,6 +99,6 @@ final class NameCache {
 
     private NameDirectory loadNames() {
         return NameDirectory.create(
-                accountMap, symbolMap, mapError, cluster.fetchAccounts(), cluster.fetchInstruments());
+                accountMap, symbolMap, mapError, new AccountNames(cluster), cluster.fetchInstruments());
     }
 }

@@ -1,7 +1,6 @@
 package io.ruthven.fix;
 
 import io.ruthven.csv.booking.Currencies;
-import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import java.math.BigDecimal;
 import java.util.HashMap;
@@ -12,36 +11,35 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maps the venue's account names and symbols to IDs. Immutable.
+ * Maps the venue's account names and symbols to IDs. Thread-safe.
  *
  * @param priceFactors what the symbol map multiplies the venue's prices by, for each instrument key that states it
  * @param mapError why a map file cannot be read, in which case it may override any name
  */
 record NameDirectory(
-        Map<String, Integer> accountIds,
+        Map<String, Integer> mappedAccountIds,
+        AccountNames accounts,
         Map<String, Integer> instrumentIds,
         Map<String, BigDecimal> priceFactors,
         Map<Integer, Instrument> instruments,
         @Nullable String mapError) {
     /** Stands for a name that several IDs share. */
-    private static final int AMBIGUOUS = 0;
+    static final int AMBIGUOUS = 0;
 
     /** Returns the names of the cluster's reference data, overridden by those of the map files. */
     static NameDirectory create(
             MapFile accountMap,
             MapFile symbolMap,
             @Nullable String mapError,
-            List<Account> accounts,
+            AccountNames accounts,
             List<Instrument> instruments) {
-        Map<String, Integer> accountIds = new HashMap<>();
         Map<String, Integer> instrumentIds = new HashMap<>();
-        accounts.forEach(account -> accountIds.merge(account.name(), account.id(), (first, second) -> AMBIGUOUS));
         instruments.forEach(
                 instrument -> instrumentIds.merge(instrument.symbol(), instrument.id(), (first, second) -> AMBIGUOUS));
-        accountIds.putAll(accountMap.ids());
         instrumentIds.putAll(symbolMap.ids());
         return new NameDirectory(
-                accountIds,
+                accountMap.ids(),
+                accounts,
                 instrumentIds,
                 symbolMap.priceFactors(),
                 instruments.stream().collect(Collectors.toMap(Instrument::id, instrument -> instrument)),
@@ -53,7 +51,7 @@ record NameDirectory(
         checkMapFiles();
         Integer id = null;
         for (String name : fields.listTexts(tag)) {
-            Integer found = accountIds.get(name);
+            Integer found = mappedAccountIds.containsKey(name) ? mappedAccountIds.get(name) : accounts.findId(name);
             if (found != null && !(tag == Tags.PARTY_ID && fields.isContraParty(name))) {
                 id = id == null || id.equals(found) ? found : AMBIGUOUS;
             }

@@ -81,6 +81,7 @@ final class ReportBooker {
     Remainder bookReports(List<String> messages) {
         retryRequest("cannot read the reference data", () -> {
             names.synchronizeNames();
+            names.prefetchAccounts(messages);
             return true;
         });
         Remainder remainder = new Remainder(new ArrayList<>(), new ArrayList<>());

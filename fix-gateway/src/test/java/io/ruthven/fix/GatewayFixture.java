@@ -130,7 +130,7 @@ final class GatewayFixture implements Cluster {
     }
 
     @Override
-    public List<Account> fetchAccounts() {
+    public List<Account> fetchAccounts(List<String> names) {
         return List.of(new Account(1, "alpha", ""), new Account(2, "shared", ""), new Account(3, "shared", ""));
     }
 

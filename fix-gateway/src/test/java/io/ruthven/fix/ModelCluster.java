@@ -29,6 +29,7 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,6 +44,7 @@ final class ModelCluster implements Cluster {
 
     final Map<FillId, Booking> bookings = new ConcurrentHashMap<>();
     final List<String> appliedIds = new CopyOnWriteArrayList<>();
+    final List<Set<String>> accountLookups = new CopyOnWriteArrayList<>();
     final AtomicInteger timeoutCount = new AtomicInteger();
     final AtomicReference<Runnable> beforeNextSubmission = new AtomicReference<>(() -> {});
     volatile List<Instrument> instruments = new GatewayFixture().fetchInstruments();
@@ -51,10 +53,19 @@ final class ModelCluster implements Cluster {
     /** Takes effect before the next command, and never decreases after the first. */
     volatile int version = StateMachine.VERSION;
 
+    /** Whether the log begins with version 3, so that it accepts recipes with tag 54. Takes effect before the first command. */
+    volatile boolean isUpgraded;
+
     private StateMachine state;
     private volatile UUID clusterId = UUID.randomUUID();
 
     private volatile UUID pinnedClusterId = clusterId;
+
+    static ModelCluster createUpgraded() {
+        ModelCluster cluster = new ModelCluster();
+        cluster.isUpgraded = true;
+        return cluster;
+    }
 
     /** A client keeps the cluster ID of its first contact. */
     void replaceClient() {
@@ -94,8 +105,9 @@ final class ModelCluster implements Cluster {
     }
 
     @Override
-    public List<Account> fetchAccounts() {
-        return new GatewayFixture().fetchAccounts();
+    public List<Account> fetchAccounts(List<String> names) {
+        accountLookups.add(Set.copyOf(names));
+        return new GatewayFixture().fetchAccounts(names);
     }
 
     @Override
@@ -150,6 +162,9 @@ final class ModelCluster implements Cluster {
             state = new StateMachine(
                     new InMemoryFillHistory(), new PositionStore(PositionSettings.createSmall(1), Runnable::run), 1);
             state.beginEntry(1, LOG_TIME_MICROS);
+            if (isUpgraded) {
+                logCommand(new Genesis(genesis.clusterId(), genesis.hashSeed(), Math.min(3, version)));
+            }
             logCommand(genesis);
             for (int id = 1; id <= 12; id++) {
                 logCommand(new PutAccount(new Account(id, "account-" + id, "")));

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -38,7 +39,7 @@ class ReportBookerTest {
     private static final String SPREAD = "17=S1|150=F|442=3|" + PURCHASE + "555=2|" + FIRST_LEG + SECOND_LEG;
     private static final String SYMBOL_MAP = "RuthvenSymbolMap=symbols.csv";
 
-    private final ModelCluster cluster = new ModelCluster();
+    private final ModelCluster cluster = ModelCluster.createUpgraded();
 
     @TempDir
     Path directory;
@@ -353,6 +354,22 @@ class ReportBookerTest {
                         .toArray(String[]::new));
 
         assertThat(cluster.appliedIds.indexOf("4096:1")).isEqualTo(4096);
+    }
+
+    @Test
+    void accountNamesAreFetchedOncePerChangeOfTheReferenceData() throws Exception {
+        ReportBooker booker = createBooker();
+        assertThat(cluster.accountLookups).isEmpty();
+
+        assertThat(bookReports(booker, FILL, FILL.replace("alpha", "ALPHA"), FILL.replace("alpha", "shared")))
+                .satisfiesExactly(
+                        reason -> assertThat(reason).contains("names no account"),
+                        reason -> assertThat(reason).contains("names more than one account"));
+        bookReports(booker, FILL);
+        cluster.instruments = cluster.instruments.subList(0, 2);
+        bookReports(booker, FILL);
+
+        assertThat(cluster.accountLookups).containsExactly(Set.of("alpha", "ALPHA", "shared"), Set.of("alpha"));
     }
 
     @Test

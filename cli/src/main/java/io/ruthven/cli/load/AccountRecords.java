@@ -12,10 +12,11 @@ import io.ruthven.protocol.command.UpdateAccount;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 
 /** The records by which the rows of {@code load accounts} are sorted by ID, and their batches. */
-record AccountRecords(AscendingIds currentIds, boolean canUpdateFields) implements SortedInput.Encoder {
+record AccountRecords(IntPredicate isDefined, boolean canUpdateFields) implements SortedInput.Encoder {
     static final Set<UpdateAccount.Field> ALL_FIELDS = Set.of(UpdateAccount.Field.values());
 
     private record AccountBatch(PutAccounts command, long[] lineNumbers) implements BatchSubmitter.Batch {
@@ -56,8 +57,7 @@ record AccountRecords(AscendingIds currentIds, boolean canUpdateFields) implemen
             UpdateAccount update = (UpdateAccount) CommandType.UPDATE_ACCOUNT.decodeBody(value);
             Account account = update.account();
             if (!usesBatches
-                    || (currentIds.containsId(account.id())
-                            && !update.statedFields().equals(ALL_FIELDS))) {
+                    || (isDefined.test(account.id()) && !update.statedFields().equals(ALL_FIELDS))) {
                 lines.addCommand(lineNumber, canUpdateFields ? update : new PutAccount(account));
                 continue;
             }

@@ -7,10 +7,6 @@ final class AscendingIds {
     private int[] ids = new int[16];
     private int idCount;
 
-    int getIdCount() {
-        return idCount;
-    }
-
     void addId(int id) {
         if (idCount > 0 && id <= ids[idCount - 1]) {
             throw new IllegalArgumentException("id " + id + " does not exceed the previous one, " + ids[idCount - 1]);

@@ -196,7 +196,7 @@ abstract class CsvLoadCommand extends BaseCommand {
         return input.findRequestedField(column)
                 .filter(field -> !definesReferenceData())
                 .map(field -> CompletableFuture.runAsync(
-                        () -> index.loadEntries(field), task -> new Thread(task, "reference-data").start()))
+                        () -> index.loadEntries(input, field), task -> new Thread(task, "reference-data").start()))
                 .orElseGet(CompletableFuture::allOf);
     }
 

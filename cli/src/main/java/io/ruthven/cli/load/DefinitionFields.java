@@ -1,10 +1,10 @@
 package io.ruthven.cli.load;
 
 import io.ruthven.csv.CsvField;
-import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -16,13 +16,11 @@ final class DefinitionFields {
     static <T, V> V mergeField(
             CsvField field,
             @Nullable T current,
-            Collection<T> definitions,
+            Predicate<V> isCurrentValue,
             Function<T, V> property,
             Function<CsvField, V> parser) {
         V value = current == null || isStated(field) ? parser.apply(field) : property.apply(current);
-        if (current != null
-                && field.isMissingValueMarker()
-                && definitions.stream().map(property).noneMatch(value::equals)) {
+        if (current != null && field.isMissingValueMarker() && !isCurrentValue.test(value)) {
             field.refuseMissingValueMarker();
         }
         return value;

@@ -2,7 +2,6 @@ package io.ruthven.cli.load;
 
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.client.RuthvenClient;
-import io.ruthven.client.read.ReadStream;
 import io.ruthven.csv.CsvColumn;
 import io.ruthven.csv.CsvField;
 import io.ruthven.csv.CsvInput;
@@ -12,12 +11,13 @@ import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.AttributeOwner;
 import io.ruthven.protocol.command.UpdateAccount;
 import java.io.IOException;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,12 +33,10 @@ final class LoadAccountsCommand extends SortedLoadCommand {
     private static final CsvColumn ID = CsvColumn.ofText("account_id");
     private static final CsvColumn NAME = CsvColumn.ofText("name", "account_name");
 
-    /** Of further accounts only the IDs are kept. The cluster merges an update, so the loader only compares values. */
-    private static final int MAX_KEPT_ACCOUNT_COUNT = 1_000_000;
+    /** Null for {@code load inspect}, which has no cluster. */
+    private @Nullable CurrentAccounts currentAccounts;
 
-    private final Map<Integer, Account> currentAccounts = new HashMap<>();
-    private final AscendingIds currentIds = new AscendingIds();
-    private final Set<String> currentDesks = new LinkedHashSet<>();
+    private boolean hasAnyAccount;
 
     /** If false, a row is sent as a whole definition, which can revert a concurrent update of another column. */
     private boolean canUpdateFields;
@@ -50,10 +48,9 @@ final class LoadAccountsCommand extends SortedLoadCommand {
     ExitStatus loadFile(List<RuthvenClient> clients) throws IOException {
         openAttributes(AttributeOwner.ACCOUNT, attributeOptions);
         RuthvenClient client = clients.get(0);
-        try (ReadStream<Account> accounts = client.openAccounts().join()) {
-            canUpdateFields = ReferenceDataCommands.canUpdateFields(client);
-            accounts.streamBatches().forEach(batch -> batch.forEach(this::addCurrentAccount));
-        }
+        canUpdateFields = ReferenceDataCommands.canUpdateFields(client);
+        currentAccounts = new CurrentAccounts(client, !canUpdateFields);
+        hasAnyAccount = currentAccounts.hasAnyAccount();
         return loadFiles(clients, List.of(file), createRecords());
     }
 
@@ -86,7 +83,7 @@ final class LoadAccountsCommand extends SortedLoadCommand {
 
     @Override
     List<CsvColumn> getRequiredColumns() {
-        return currentIds.getIdCount() == 0 ? List.of(ID, NAME) : List.of(ID);
+        return hasAnyAccount ? List.of(ID) : List.of(ID, NAME);
     }
 
     /** One parser reads the whole file, because the first spelling of a desk decides. */
@@ -95,19 +92,24 @@ final class LoadAccountsCommand extends SortedLoadCommand {
         CsvField id = input.getField(ID);
         CsvField name = input.getField(NAME);
         CsvField desk = input.getField(CsvColumn.ofText("desk", "desk_name", "trading_desk"));
-        DeskNames desks = new DeskNames(currentDesks, isRereading() ? message -> {} : this::printMessage);
+        Optional<CurrentAccounts> existing = Optional.ofNullable(hasAnyAccount ? currentAccounts : null);
+        existing.ifPresent(accounts -> accounts.prefetchAccounts(input, id));
+        Function<String, Optional<String>> spellingFinder =
+                text -> existing.flatMap(accounts -> accounts.findDeskSpelling(text));
+        DeskNames desks = new DeskNames(spellingFinder, isRereading() ? message -> {} : this::printMessage);
+        Predicate<String> isCurrentName = text -> existing.orElseThrow().hasName(text);
+        Predicate<String> isCurrentDesk = text -> spellingFinder.apply(text).isPresent();
         Map<UpdateAccount.Field, CsvField> fields =
                 Map.of(UpdateAccount.Field.NAME, name, UpdateAccount.Field.DESK, desk);
         IntConsumer attributeReader = createAttributeReader(input);
         return () -> {
             int accountId = id.getInt(1, Integer.MAX_VALUE);
-            Account current = findCurrentAccount(accountId);
+            Account current =
+                    existing.map(accounts -> accounts.findAccount(accountId)).orElse(null);
             Account account = new Account(
                     accountId,
-                    DefinitionFields.mergeField(
-                            name, current, currentAccounts.values(), Account::name, CsvField::getNameText),
-                    DefinitionFields.mergeField(
-                            desk, current, currentAccounts.values(), Account::desk, desks::parseDesk));
+                    DefinitionFields.mergeField(name, current, isCurrentName, Account::name, CsvField::getNameText),
+                    DefinitionFields.mergeField(desk, current, isCurrentDesk, Account::desk, desks::parseDesk));
             checkRepeat(input, id);
             attributeReader.accept(accountId);
             boolean statesAll = !name.isEmpty() && !desk.isEmpty();
@@ -117,23 +119,6 @@ final class LoadAccountsCommand extends SortedLoadCommand {
     }
 
     private AccountRecords createRecords() {
-        return new AccountRecords(currentIds, canUpdateFields);
-    }
-
-    private void addCurrentAccount(Account account) {
-        currentIds.addId(account.id());
-        currentDesks.add(account.desk());
-        if (currentAccounts.size() < MAX_KEPT_ACCOUNT_COUNT || !canUpdateFields) {
-            currentAccounts.put(account.id(), account);
-        }
-    }
-
-    /** An account that was not kept has placeholders, which an update does not state. */
-    private @Nullable Account findCurrentAccount(int accountId) {
-        if (!currentIds.containsId(accountId)) {
-            return null;
-        }
-        Account kept = currentAccounts.get(accountId);
-        return kept != null ? kept : new Account(accountId, "?", "");
+        return new AccountRecords(Objects.requireNonNull(currentAccounts)::isDefined, canUpdateFields);
     }
 }

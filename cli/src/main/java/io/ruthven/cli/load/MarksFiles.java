@@ -65,6 +65,7 @@ final class MarksFiles {
             Currencies.checkUnreadCurrencies(
                     input, () -> instruments.findInstrument(instrument).map(Instrument::currency));
             input.requireOverridesUsed();
+            instruments.loadEntries(input, instrument);
             List<String> retiredNames = new ArrayList<>();
             KeyedRows<Integer, Mark> marks = new KeyedRows<>(instrument);
             while (input.nextRow()) {

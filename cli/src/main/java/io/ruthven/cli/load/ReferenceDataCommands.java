@@ -60,7 +60,12 @@ final class ReferenceDataCommands {
 
         final <V> V mergeField(
                 CsvField field, @Nullable T current, Function<T, V> property, Function<CsvField, V> parser) {
-            return DefinitionFields.mergeField(field, current, currentDefinitions.values(), property, parser);
+            return DefinitionFields.mergeField(
+                    field,
+                    current,
+                    value -> currentDefinitions.values().stream().map(property).anyMatch(value::equals),
+                    property,
+                    parser);
         }
     }
 

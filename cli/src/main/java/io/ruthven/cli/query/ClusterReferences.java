@@ -17,13 +17,15 @@ public final class ClusterReferences {
     public static ReferenceIndex indexAccounts(RuthvenClient client) {
         return ReferenceIndex.ofAccounts(
                 () -> client.listAccounts().join().value(),
-                () -> new NameResolver(client).listNumericAccounts().join());
+                () -> new NameResolver(client).listNumericAccounts().join(),
+                keys -> new NameResolver(client).selectAccounts(keys, false).join());
     }
 
     public static ReferenceIndex indexInstruments(RuthvenClient client) {
         return ReferenceIndex.ofInstruments(
                 () -> client.listInstruments().join().value(),
-                () -> new NameResolver(client).listNumericInstruments().join());
+                () -> new NameResolver(client).listNumericInstruments().join(),
+                keys -> new NameResolver(client).selectInstruments(keys, false).join());
     }
 
     /** Resolves the value of {@code --account}, and fetches only the accounts that it may stand for. */

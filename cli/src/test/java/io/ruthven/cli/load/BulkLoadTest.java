@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.cli.testing.ClusterFixture;
 import io.ruthven.cli.testing.CommandResult;
+import io.ruthven.client.NameResolver;
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.csv.booking.ReferenceIndex;
 import io.ruthven.protocol.command.Account;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -21,6 +24,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test opens its own instruments, in the same accounts and on the same date. */
 class BulkLoadTest {
@@ -54,6 +59,35 @@ class BulkLoadTest {
         assertThat(batched.get(0)).contains("unknown_account", "excess_decimals", "overflow");
         assertThat(batched.get(2)).contains("\"applied\":1,", "\"conflict\":1,");
         assertThat(readBalances(1, 0)).hasSize(INSTRUMENTS_PER_TEST).isEqualTo(readBalances(1, INSTRUMENTS_PER_TEST));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, ReferenceIndex.MAX_PREFETCHED_ROW_COUNT})
+    void accountFileOfAnySizeKeepsUnstatedFieldsAndTheSpellingOfADesk(int paddingRowCount) {
+        int id = 5_000_000 + 10 * paddingRowCount;
+        String desk = "Desk" + id;
+        String header = "account_id,name,desk\n";
+        cluster.loadCsv("accounts", header + id + ",a," + desk + "\n" + (id + 1) + ",b,\n")
+                .assertExitStatus(0);
+        String padding = IntStream.range(0, paddingRowCount)
+                .mapToObj(index -> (id + 2 + index) + ",padding,\n")
+                .collect(Collectors.joining());
+
+        assertThat(cluster.loadCsv("accounts", header + id + ",N/A,\n" + padding)
+                        .assertExitStatus(2)
+                        .err())
+                .contains("marks a missing value");
+        cluster.loadCsv(
+                        "accounts",
+                        header + id + ",c,\n" + (id + 1) + ".0,," + desk.toUpperCase(Locale.ROOT) + "\n" + padding,
+                        "--min-batched-rows=1")
+                .assertExitStatus(0);
+        try (RuthvenClient client = RuthvenClient.connect(cluster.getCluster().getConfigFile())) {
+            assertThat(new NameResolver(client)
+                            .selectAccounts(List.of("b", "c"), false)
+                            .join())
+                    .contains(new Account(id, "c", desk), new Account(id + 1, "b", desk));
+        }
     }
 
     @Test

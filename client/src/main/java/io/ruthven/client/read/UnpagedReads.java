@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 final class UnpagedReads implements PageSource {
     private UnpagedReads() {}
 
-    /** Requires a selection of named rows or of all accounts. */
+    /** Requires a selection of named rows or of accounts, for which it returns all. */
     static CompletableFuture<PagedRead> openRead(ReadContext context, Selection selection, long minPosition) {
         CompletableFuture<ReadAnswer> rowsAnswer = selection instanceof Selection.Rows rows
                 ? context.replicas().startQuery(new Query.Rows(rows.desk(), rows.instrumentId()), minPosition)

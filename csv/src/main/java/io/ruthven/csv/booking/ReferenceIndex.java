@@ -1,6 +1,8 @@
 package io.ruthven.csv.booking;
 
 import io.ruthven.csv.CsvColumn;
+import io.ruthven.csv.CsvField;
+import io.ruthven.csv.CsvInput;
 import io.ruthven.csv.InputField;
 import io.ruthven.csv.KeyKind;
 import io.ruthven.protocol.command.Account;
@@ -11,9 +13,12 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
@@ -35,6 +40,12 @@ public final class ReferenceIndex {
             "acct");
     public static final CsvColumn INSTRUMENT_COLUMN =
             CsvColumn.ofText("instrument_id", "symbol", "ticker", "instrument", "trading_symbol");
+
+    /** A file with more rows loads the whole table, which is then faster than a lookup of its keys. */
+    public static final int MAX_PREFETCHED_ROW_COUNT = 10_000;
+
+    /** A single lookup takes a round trip, so more of them than this load the whole table. */
+    private static final int MAX_LOOKUP_COUNT = 32;
 
     private static final Pattern DIGITS = Pattern.compile("\\d{1,10}");
     private static final Pattern PADDED_NUMBER = Pattern.compile("0+\\d{1,10}");
@@ -110,58 +121,126 @@ public final class ReferenceIndex {
     private final String kind;
     private final LazyEntries allEntries;
     private final LazyEntries numericEntries;
+    private final @Nullable Function<List<String>, Stream<Entry>> keyLoader;
+
+    /** Each value has at least the entries whose ID or whose name in any letter case is its key. */
+    private final Map<String, Entries> entriesByKey = new ConcurrentHashMap<>();
+
+    private final Map<Integer, Entries> entriesById = new ConcurrentHashMap<>();
+
+    /** The first lookup includes these keys. */
+    private volatile List<String> expectedKeys = List.of();
+
+    private final AtomicInteger lookupCount = new AtomicInteger();
     private final ToIntFunction<InputField> resolver = this::resolveField;
 
     private <T> ReferenceIndex(
             String kind,
             Supplier<? extends Collection<T>> loader,
             Supplier<? extends Collection<T>> numericLoader,
+            @Nullable Function<List<String>, ? extends Collection<T>> keyLoader,
             Function<T, Entry> mapper) {
         this.kind = kind;
+        this.keyLoader = keyLoader == null
+                ? null
+                : keys -> keyLoader.apply(keys).stream().map(mapper);
         allEntries = new LazyEntries(() -> loader.get().stream().map(mapper));
         numericEntries = new LazyEntries(() ->
                 numericLoader.get().stream().map(mapper).filter(entry -> ReferenceFilter.isNumeric(entry.name())));
     }
 
     public static ReferenceIndex ofInstruments(Supplier<? extends Collection<Instrument>> loader) {
-        return ofInstruments(loader, loader);
+        return ofInstruments(loader, loader, null);
     }
 
-    /** {@code numericLoader} returns at least the instruments whose symbol is a number. A file of IDs needs no others. */
+    /**
+     * @param numericLoader returns at least the instruments whose symbol is a number. A file of IDs needs no others
+     * @param keyLoader returns the instruments that a {@link ReferenceFilter} with the given keys selects
+     */
     public static ReferenceIndex ofInstruments(
             Supplier<? extends Collection<Instrument>> loader,
-            Supplier<? extends Collection<Instrument>> numericLoader) {
+            Supplier<? extends Collection<Instrument>> numericLoader,
+            @Nullable Function<List<String>, ? extends Collection<Instrument>> keyLoader) {
         return new ReferenceIndex(
                 "instrument",
                 loader,
                 numericLoader,
+                keyLoader,
                 (Instrument instrument) -> new Entry(instrument.id(), instrument.symbol(), instrument));
     }
 
     public static ReferenceIndex ofAccounts(Supplier<? extends Collection<Account>> loader) {
-        return ofAccounts(loader, loader);
+        return ofAccounts(loader, loader, null);
     }
 
-    /** {@code numericLoader} returns at least the accounts whose name is a number. */
+    /** Does the same for accounts. */
     public static ReferenceIndex ofAccounts(
-            Supplier<? extends Collection<Account>> loader, Supplier<? extends Collection<Account>> numericLoader) {
+            Supplier<? extends Collection<Account>> loader,
+            Supplier<? extends Collection<Account>> numericLoader,
+            @Nullable Function<List<String>, ? extends Collection<Account>> keyLoader) {
         return new ReferenceIndex(
-                "account", loader, numericLoader, (Account account) -> new Entry(account.id(), account.name(), null));
+                "account",
+                loader,
+                numericLoader,
+                keyLoader,
+                (Account account) -> new Entry(account.id(), account.name(), null));
     }
 
-    /** Loads what the header of {@code field} shows that its values need. */
-    public void loadEntries(InputField field) {
-        if (field.getKeyKind() != KeyKind.ID) {
+    /** Loads what the header of {@code field} shows that its values need: for a small {@code input}, only their entries. */
+    public void loadEntries(CsvInput input, CsvField field) {
+        List<CsvField> fields = Stream.iterate(field, Objects::nonNull, CsvField::getSynonym)
+                .filter(CsvField::isPresent)
+                .toList();
+        Optional<List<String>> keys =
+                keyLoader == null ? Optional.empty() : input.listDistinctTexts(fields, MAX_PREFETCHED_ROW_COUNT);
+        keys.ifPresentOrElse(texts -> expectedKeys = texts, () -> lookupCount.set(MAX_LOOKUP_COUNT));
+        if (field.getKeyKind() == KeyKind.ID) {
+            if (!field.hasExactIds()) {
+                numericEntries.get();
+            }
+        } else if (keys.isEmpty()) {
             allEntries.get().names.getUniqueNames();
-        } else if (!field.hasExactIds()) {
-            numericEntries.get();
+        } else if (!keys.get().isEmpty()) {
+            selectEntries(keys.get().get(0));
         }
+    }
+
+    /** Returns entries that include all whose ID, or whose name in any letter case, is {@code key}. */
+    private Entries selectEntries(String key) {
+        if (keyLoader == null || allEntries.entries != null) {
+            return allEntries.get();
+        }
+        Entries cached = entriesByKey.get(key);
+        if (cached != null) {
+            return cached;
+        }
+        if (lookupCount.incrementAndGet() > MAX_LOOKUP_COUNT) {
+            return allEntries.get();
+        }
+        List<String> keys = Stream.concat(Stream.of(key), expectedKeys.stream())
+                .filter(other -> other.equals(key) || !entriesByKey.containsKey(other))
+                .toList();
+        Entries entries = new Entries(kind, keyLoader.apply(keys));
+        keys.forEach(other -> entriesByKey.put(other, entries));
+        for (Entry entry : entries.values) {
+            entriesById.put(entry.id(), entries);
+        }
+        return entries;
+    }
+
+    /** Returns entries that include the one with {@code id}, if it is defined. */
+    private Entries selectEntries(int id) {
+        if (keyLoader == null || allEntries.entries != null) {
+            return allEntries.get();
+        }
+        Entries cached = entriesById.get(id);
+        return cached != null ? cached : selectEntries(Integer.toString(id));
     }
 
     /** Like {@link #findId(InputField)}, but an unknown ID or name is an input error. */
     public int getId(InputField field) {
         int id = findId(field);
-        if (allEntries.get().findIndex(id) < 0) {
+        if (findEntry(id) == null) {
             throw field.createError("the " + kind + " is not defined");
         }
         return id;
@@ -191,7 +270,9 @@ public final class ReferenceIndex {
     public int findId(String idOrName) {
         int idOfName = findIdByName(idOrName);
         long number = DIGITS.matcher(idOrName).matches() ? Long.parseLong(idOrName) : UNKNOWN;
-        if (number > Integer.MAX_VALUE || allEntries.get().findIndex((int) number) < 0) {
+        if (number == UNKNOWN
+                || number > Integer.MAX_VALUE
+                || selectEntries(idOrName).findIndex((int) number) < 0) {
             return idOfName;
         }
         if (idOfName != UNKNOWN && idOfName != number) {
@@ -203,7 +284,7 @@ public final class ReferenceIndex {
 
     /** Returns the ID or {@link #UNKNOWN}. Throws {@link IllegalArgumentException} if several entries have {@code name}. */
     public int findIdByName(String name) {
-        return allEntries.get().names.findNumber(name).orElse(UNKNOWN);
+        return selectEntries(name).names.findNumber(name).orElse(UNKNOWN);
     }
 
     /** Returns whether {@code number} is an entry's name. Throws {@link IllegalArgumentException} if it is that of several. */
@@ -214,14 +295,23 @@ public final class ReferenceIndex {
     /** Returns the definition of the instrument in {@code field}, unless it is empty or unknown. */
     public Optional<Instrument> findInstrument(InputField field) {
         return isStated(field)
-                ? Optional.ofNullable(allEntries.get().findEntry(findId(field))).map(Entry::instrument)
+                ? Optional.ofNullable(findEntry(findId(field))).map(Entry::instrument)
                 : Optional.empty();
     }
 
     /** Returns the currency of the instrument in {@code field}, or an empty string if that is empty or unknown. */
     String findCurrency(InputField field) {
-        int index = isStated(field) ? allEntries.get().findIndex(findId(field)) : -1;
-        return index < 0 ? "" : allEntries.get().currencies[index];
+        int id = isStated(field) ? findId(field) : UNKNOWN;
+        if (id == UNKNOWN) {
+            return "";
+        }
+        Entries entries = selectEntries(id);
+        int index = entries.findIndex(id);
+        return index < 0 ? "" : entries.currencies[index];
+    }
+
+    private @Nullable Entry findEntry(int id) {
+        return id == UNKNOWN ? null : selectEntries(id).findEntry(id);
     }
 
     /** Returns whether the row has an ID or a name for {@code field}. */
@@ -262,9 +352,15 @@ public final class ReferenceIndex {
 
     /** Refuses a number that is read as {@code id} but may be a name, from which a spreadsheet removes leading zeros. */
     private void checkLeadingZeros(InputField field, int id) {
-        Map<Long, Entry> paddedNames = allEntries.get().paddedNamesByValue;
         String text = field.getText();
-        if (paddedNames.isEmpty() || !DIGITS.matcher(text).matches() || findIdByName(text) != UNKNOWN) {
+        Entries loaded = allEntries.entries;
+        if ((loaded != null && loaded.paddedNamesByValue.isEmpty())
+                || !DIGITS.matcher(text).matches()
+                || findIdByName(text) != UNKNOWN) {
+            return;
+        }
+        Map<Long, Entry> paddedNames = (loaded != null ? loaded : numericEntries.get()).paddedNamesByValue;
+        if (paddedNames.isEmpty()) {
             return;
         }
         Entry named = paddedNames.get((long) id);
@@ -286,7 +382,7 @@ public final class ReferenceIndex {
 
     /** A name beside an ID may be outdated or the broker's own, but must not belong to another entry. */
     private int findIdNamedTwice(InputField field) {
-        Entry entry = allEntries.get().findEntry(findId(field, true));
+        Entry entry = findEntry(findId(field, true));
         int confirmedId = UNKNOWN;
         for (InputField synonym = field.getSynonym(); synonym != null; synonym = synonym.getSynonym()) {
             if (synonym.isEmpty()) {

@@ -1,5 +1,6 @@
 package io.ruthven.kafka.consume;
 
+import io.ruthven.client.NameResolver;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.csv.booking.FieldResolver;
 import io.ruthven.csv.booking.ReferenceIndex;
@@ -15,6 +16,8 @@ import io.ruthven.protocol.wire.RequestFailedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
@@ -82,15 +85,21 @@ final class RecordParser {
     }
 
     private FieldResolver createResolver() {
+        NameResolver names = new NameResolver(client);
         return new FieldResolver(
-                ReferenceIndex.ofAccounts(() -> {
-                    recordReferencePosition();
-                    return client.listAccounts().join().value();
-                }),
-                ReferenceIndex.ofInstruments(() -> {
-                    recordReferencePosition();
-                    return client.listInstruments().join().value();
-                }));
+                ReferenceIndex.ofAccounts(
+                        () -> fetchEntries(client::listAccounts).value(),
+                        () -> fetchEntries(names::listNumericAccounts),
+                        keys -> fetchEntries(() -> names.selectAccounts(keys, false))),
+                ReferenceIndex.ofInstruments(
+                        () -> fetchEntries(client::listInstruments).value(),
+                        () -> fetchEntries(names::listNumericInstruments),
+                        keys -> fetchEntries(() -> names.selectInstruments(keys, false))));
+    }
+
+    private <T> T fetchEntries(Supplier<CompletableFuture<T>> request) {
+        recordReferencePosition();
+        return request.get().join();
     }
 
     private synchronized void recordReferencePosition() {

@@ -29,7 +29,10 @@ public sealed interface Selection {
         public enum Scope {
             ONLY_KEYS,
             NUMERIC_NAMES,
-            ALL
+            ALL,
+
+            /** Instead of the accounts of the keys, each slice's first one whose desk is the first key in any letter case, or its very first. */
+            FIRST_OF_DESK
         }
 
         public Accounts {

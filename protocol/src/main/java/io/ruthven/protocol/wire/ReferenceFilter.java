@@ -6,6 +6,7 @@ import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.wire.Query.Table;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -27,6 +28,24 @@ public record ReferenceFilter(Table table, List<String> keys, boolean includesNu
     public static final ReferenceFilter NUMERIC_ACCOUNTS = new ReferenceFilter(Table.ACCOUNTS, List.of(), true);
 
     private static final int MAX_ID_LENGTH = 10;
+
+    /** At three bytes each, they fit in one request. */
+    private static final int MAX_REQUEST_CHARACTERS = 64 << 10;
+
+    /** Returns at least one filter. An entry may match a key of each. Omits a key that is too long for a request, as no name is. */
+    public List<ReferenceFilter> divideIntoRequests() {
+        List<ReferenceFilter> parts = new ArrayList<>();
+        List<String> shortKeys = keys.stream()
+                .filter(key -> key.length() < MAX_REQUEST_CHARACTERS / 2)
+                .toList();
+        for (int start = 0, end = 0; start < shortKeys.size() || parts.isEmpty(); start = end) {
+            for (int length = 0; end < shortKeys.size() && length < MAX_REQUEST_CHARACTERS / 2; end++) {
+                length += shortKeys.get(end).length() + 1;
+            }
+            parts.add(new ReferenceFilter(table, shortKeys.subList(start, end), includesNumericNames && start == 0));
+        }
+        return parts;
+    }
 
     void encode(ByteWriter writer) {
         writer.writeEnum(table);

@@ -10,41 +10,66 @@ import io.ruthven.protocol.wire.Query.Table;
 import io.ruthven.protocol.wire.ReferenceFilter;
 import io.ruthven.rows.section.EntrySearch;
 import io.ruthven.rows.section.IdSection;
+import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 
 /** Encodes the accounts or instruments that have given IDs or names. */
 public final class LookupEncoder implements EntryEncoder {
-    private final Table table;
     private final EntrySearch search;
-    private final BiPredicate<Integer, String> matcher;
 
-    private LookupEncoder(Table table, EntrySearch search, BiPredicate<Integer, String> matcher) {
-        this.table = table;
+    /** Moves its argument to the entry's attributes, which the answer omits. */
+    private final Predicate<ByteReader> matcher;
+
+    private int remainingCount;
+
+    private LookupEncoder(EntrySearch search, Predicate<ByteReader> matcher, int maxCount) {
         this.search = search;
         this.matcher = matcher;
+        remainingCount = maxCount;
     }
 
     /** {@code section} holds the table of {@code filter}. */
     public static LookupEncoder ofFilter(ReferenceFilter filter, IdSection section) {
+        BiPredicate<Integer, String> matcher = filter.createMatcher();
         return new LookupEncoder(
-                filter.table(),
                 EntrySearch.ofKeys(section, filter.parseIds(), filter.keys(), filter.includesNumericNames()),
-                filter.createMatcher());
+                entry -> matchesEntry(filter.table(), entry, matcher),
+                Integer.MAX_VALUE);
     }
 
     public static LookupEncoder ofSelection(Selection.Accounts selection, IdSection accounts) {
-        return selection.scope() == Scope.ALL
-                ? new LookupEncoder(Table.ACCOUNTS, EntrySearch.ofAll(accounts), (id, name) -> true)
-                : ofFilter(
-                        new ReferenceFilter(Table.ACCOUNTS, selection.keys(), selection.scope() == Scope.NUMERIC_NAMES),
-                        accounts);
+        List<String> keys = selection.keys();
+        return switch (selection.scope()) {
+            case ONLY_KEYS, NUMERIC_NAMES ->
+                ofFilter(new ReferenceFilter(Table.ACCOUNTS, keys, selection.scope() == Scope.NUMERIC_NAMES), accounts);
+            case ALL -> ofFirstAccounts(accounts, Integer.MAX_VALUE);
+            case FIRST_OF_DESK ->
+                keys.isEmpty()
+                        ? ofFirstAccounts(accounts, 1)
+                        : new LookupEncoder(
+                                EntrySearch.ofDesk(accounts, keys.get(0)),
+                                entry -> Account.decode(entry).desk().equalsIgnoreCase(keys.get(0)),
+                                1);
+        };
+    }
+
+    private static LookupEncoder ofFirstAccounts(IdSection accounts, int maxCount) {
+        return new LookupEncoder(
+                EntrySearch.ofAll(accounts),
+                entry -> matchesEntry(Table.ACCOUNTS, entry, (id, name) -> true),
+                maxCount);
     }
 
     @Override
     public boolean writeNextEntry(ByteWriter writer) {
+        if (remainingCount == 0) {
+            return false;
+        }
         for (ByteReader entry = search.findNextEntry(); entry != null; entry = search.findNextEntry()) {
             int start = entry.getOffset();
-            if (matchesEntry(entry)) {
+            if (matcher.test(entry)) {
+                remainingCount--;
                 writer.writeRaw(entry.getArray(), start, entry.getOffset() - start);
                 return true;
             }
@@ -52,8 +77,7 @@ public final class LookupEncoder implements EntryEncoder {
         return false;
     }
 
-    /** Moves {@code entry} to its attributes, which the answer omits. */
-    private boolean matchesEntry(ByteReader entry) {
+    private static boolean matchesEntry(Table table, ByteReader entry, BiPredicate<Integer, String> matcher) {
         if (table == Table.ACCOUNTS) {
             Account account = Account.decode(entry);
             return matcher.test(account.id(), account.name());

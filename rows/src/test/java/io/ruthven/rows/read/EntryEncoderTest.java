@@ -83,6 +83,11 @@ class EntryEncoderTest {
         assertThat(listEntries(encoder).stream().map(ByteReader::readVarLong).toList())
                 .isEqualTo(expectedIds);
         assertThat(encoder.hasDeskAccount()).isEqualTo(!expectedIds.isEmpty());
+        Selection.Accounts first = new Selection.Accounts(List.of(desk), Selection.Accounts.Scope.FIRST_OF_DESK);
+        assertThat(listEntries(LookupEncoder.ofSelection(first, snapshot.accounts())).stream()
+                        .map(ByteReader::readVarLong)
+                        .toList())
+                .isEqualTo(expectedIds.stream().limit(1).toList());
     }
 
     private Account drawAccount() {
