@@ -46,8 +46,13 @@ record SourceRules(Catalogs catalogs) {
         boolean allowsAliases = catalogs.getLog().allowsAliases();
         SourceRecipes recipes = catalogs.getSources().getRecipes(binding.source());
         // A gateway that states no recipe assumes aliases. That rejects only a source's first binding, which it can
-        // still restate.
-        IdRecipe earlierRecipe = !allowsAliases && binding.earlierRecipe().hasAliases() && !recipes.isEmpty()
+        // still
+        // restate, and only after a fill, which another recipe would book again.
+        boolean needsStatedRecipe = recipes.isEmpty()
+                && statistics.stream()
+                        .anyMatch(totals -> totals.source() == binding.source()
+                                && totals.quantityTotal().signum() > 0);
+        IdRecipe earlierRecipe = !allowsAliases && binding.earlierRecipe().hasAliases() && !needsStatedRecipe
                 ? binding.recipe()
                 : binding.earlierRecipe();
         for (SourceStatistics totals : statistics) {
