@@ -154,6 +154,8 @@ public final class ReferenceIndex {
     }
 
     /**
+     * Creates an index that loads only what its keys need.
+     *
      * @param numericLoader returns at least the instruments whose symbol is a number. A file of IDs needs no others
      * @param keyLoader returns the instruments that a {@link ReferenceFilter} with the given keys selects
      */
