@@ -1,6 +1,7 @@
 package io.ruthven.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.config.ShardTopology;
@@ -30,6 +31,7 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -159,6 +161,23 @@ class StagedPlanScenarioTest {
         assertThat(cluster.awaitResult(gateway.submitCommand(createFill(0))).status())
                 .isEqualTo(Status.APPLIED);
         assertThat(getLeader()).isEqualTo(leader);
+        leader.setHeapBudget(HeapBudget.UNLIMITED);
+        assertThat(scenario.submitCommand(split).status()).isEqualTo(Status.APPLIED);
+    }
+
+    @Test
+    @Tag("known-issue")
+    void planThatExceedsTheHeapIsRefusedBeforeTheClientsTimeout() {
+        startCluster(true);
+        SimulatedReplica leader = getLeader();
+        leader.setHeapBudget(new HeapBudget(() -> 1000, 1 << 30));
+        SimulatedClient operator = cluster.startClient(ClientSettings.DEFAULT.withTimeout(Duration.ofSeconds(10)));
+
+        CompletableFuture<Result> action = operator.submitCommand(split);
+        cluster.runFor(Duration.ofSeconds(8));
+
+        assertThatThrownBy(() -> assertThat(action).isDone()).isInstanceOf(AssertionError.class);
+        assertThat(cluster.awaitResult(action)).isEqualTo(Result.ofUnknown(Reason.MEMORY_FULL));
         leader.setHeapBudget(HeapBudget.UNLIMITED);
         assertThat(scenario.submitCommand(split).status()).isEqualTo(Status.APPLIED);
     }

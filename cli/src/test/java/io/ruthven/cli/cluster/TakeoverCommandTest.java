@@ -1,6 +1,7 @@
 package io.ruthven.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.cli.testing.ClusterFixture;
@@ -59,6 +60,22 @@ class TakeoverCommandTest {
                             .findValuesAsString("quantity"))
                     .containsExactly("15");
         }
+    }
+
+    /** A completed takeover leaves this configuration: voters in the site, and no learner. */
+    @Test
+    @Tag("known-issue")
+    void repeatAfterCompletionSaysThatTheSiteHasTheVoters() {
+        String voters = "localhost:7000@east,localhost:7002@east,localhost:7004@east";
+        CommandResult.runJson("init", "--json", "--directory", directory, "--addresses", voters);
+
+        String message = CommandResult.runCommand(
+                        "takeover", "--site", "east", "--config", directory.resolve("cluster.properties"))
+                .err();
+
+        assertThatThrownBy(() -> assertThat(message).contains("voters"))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("has 0 learners in --site east");
     }
 
     @Test
