@@ -45,3 +45,47 @@ Each process scans the later-dated history itself, and the archive of the earlie
 
 One `--where` per member is one pass per member. Open files for all members would need a Parquet row group each, 4 MB. `--split-by` spools the rows
 by value in one pass, and then exports each group like a cut.
+
+## Where the time went
+
+`benchmarks/sharding/trading_day.py local`, with 3 voters and 3 shard servers on one 32-core machine. The cut has a night session, and the
+archive has a line for every opening position, so this is the most expensive day. **Each figure is one run.**
+
+| 15 million rows, 16.7 million archived lines | `eod` | Lines archived per second | Files |
+| --- | --- | --- | --- |
+| Before | 124.5 s | 238,000 | 5.4 GB |
+| Streamed, whole files | 44.2 s | 540,000 | 5.4 GB |
+| `--slices` | 40.8 s, of which 6 s are exports | 600,000 | 5.3 GB |
+
+The other steps of that day took: accounts 8 s, positions 9 s, 100 member extracts 7.2 s, backup 7.6 s, restore 2.7 s and 3.4 s, first cut after it 6.6 s.
+
+I expected the exports to be the gap, and **it was the archive**. A history scan read subranges of 15,000 positions in parallel, and the pages of
+one subrange in turn. A position with an opening batch has a hundred rows or more, so a whole first load fitted in the first subranges and was read one page at a time.
+
+1. A subrange that needs more than four further pages is now divided again. With that and cached text for repeated fields, the rate rose 2.3 times.
+2. It still did not grow with the cores. The subrange length grew with each of 16 pending pages before the first overflowed, so about half of the pages were
+   again serial. It now grows from the length of the page that fitted. That came after the table; on 8 busy cores, 3 million lines took 2.9 s instead of 3.2 to 3.6.
+
+A line costs the client about 2.5 us and the replica 0.4 us on one of two threads, so 32 cores could archive 5 million per second.
+
+60 million rows then exceeded a heap of 2 GB. A Parquet encoder has arrays as long as the instrument list, 32 processors had 40 of them, and the cut and the
+view each kept their own. The encoder count now allows for both; 500,000 instruments and 6 million rows fit in that heap.
+
+The bytes did not shrink: CSV takes 81 per row and uncompressed Parquet 65. `--formats` omits one, and a view that equals the cut is a hard link.
+Zstandard is on the class path only for `cut publish`.
+
+## The fault reproductions on a sharded cluster
+
+The scripts that reproduce earlier faults in bookings, back-office bookings, valuation, risk reports, streams and under load ran with 3 shard servers and 8 slices.
+Unchanged, 73 of 80 passed. One that expires and retires 9 million rows with heaps of 1 GiB ran a server out of memory; I did not find which, and it
+has passed twice since corporate actions are staged. Six needed a change, none for a voter's files:
+
+| Script | Change |
+| --- | --- |
+| A corrected close after newer marks; a restatement after the next day's marks; two Parquet exports in one query | A later marks file needs `--as-of` |
+| A split in a price history; a retired proxy's splits | The history needs `--adjusted-through` |
+| A cut that names superseded marks | Its Java program submits a `CreateCut` of format 1, which a sharded cluster refuses |
+
+With those changes all 80 passed, and so did the 17 for the FIX gateway.
+
+The simulator now runs the real job on sharded clusters. Its only failure in 14 seeds was the model's, which expected one archive line for a batch of openings.
