@@ -18,6 +18,7 @@ The question for each: is it as strict as before?
 | `RebuildMemoryTest` has 5,000 rows instead of 1,000 | As strict. A rebuild reserves fewer bytes per row, and the second one must still be refused |
 | `TopologyComparison` omits `DeleteHistory` | It was refused on shard servers before. `ShardedHistoryScenarioTest` and the sharded seeds cover it |
 | Tests of refusals on a sharded cluster are gone: backup, `eod`, past cuts, deletion, Kafka, large splits | Each feature exists and has a test |
+| The tests of aliases start at version 3, and `ShardedDifferentialTest` expects no aliased group to apply | As strict. A cluster that began with version 4, as every sharded one did, now rejects them, and the test asserts that. `DifferentialTest` runs both origins |
 | Fixtures of formats 1 to 3 | Unchanged since their releases |
 
 Each row that left `docs/known-issues.md` has a test of the right behaviour:
