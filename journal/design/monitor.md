@@ -69,6 +69,12 @@ decimals sent every row through `BigDecimal` once marks and rates had more toget
 | First | 2 million | 5.4 | 51 | 29 |
 | First | 100 million | 2,007 | 2,703 | 10 |
 | Overlapped misses | 100 million | 1,253 | 2,089 | 14 |
+| Holdings, three runs | 2 million | 5.7, 6.1, 5.6 | 41, 51, 47 | 30, 30, 30 |
+| Holdings, three runs | 100 million | 1,327, 1,212, 1,020 | 1,966, 1,647, 1,556 | 15, 16, 21 |
+
+**The target of 1 s on 100 million rows is missed.** The third wrong guess was a p99 of about 0.7 s with holdings. Those runs had no timing of the phases, so the split between the
+scan for the 50,000 clients, the fills and the preparation of 400,000 prices is unknown. The next run should have it, and should also try limits on large groups only, which need no scan
+and were not measured on a cluster.
 
 ## The day's profit
 
