@@ -70,6 +70,8 @@ A line costs the client about 2.5 us and the replica 0.4 us on one of two thread
 
 60 million rows then exceeded a heap of 2 GB. A Parquet encoder has arrays as long as the instrument list, 32 processors had 40 of them, and the cut and the
 view each kept their own. The encoder count now allows for both; 500,000 instruments and 6 million rows fit in that heap.
+**60 million rows have no time yet.** A second run, with that heap and a split of 840,000 holders, was stopped after 220 s and its output was lost.
+The steps before `eod` had taken about 75 s in the first, so `eod` probably takes over 140 s; the smaller size predicts 160 s.
 
 The bytes did not shrink: CSV takes 81 per row and uncompressed Parquet 65. `--formats` omits one, and a view that equals the cut is a hard link.
 Zstandard is on the class path only for `cut publish`.
