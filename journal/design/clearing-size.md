@@ -167,6 +167,27 @@ Each run verified every row of 20 or 21 cuts and 130 million acknowledgements, a
 - **A download is over for half of the workers after 550 ms, and the rest is tail.** The machines' own medians range from 400 to 960. The last worker of the six slowest cuts
   was on four different machines, and none recorded why.
 
+## Value at risk
+
+`--live-book --risk same`: each worker computes its accounts on the snapshot, beside its machine's gateways and verifier, and sends its vectors to one reducer.
+
+**The first run, with a report every 5 s, was not verified.** Most machines needed 1.5 to 2.2 s, but the slowest one was saturated and fell further behind with each report, so the
+firm's figure took 5 to 17 s. It had not finished when we stopped, and ten processes failed at their end because the reducer had already closed, which the benchmark now tolerates.
+
+The second, at commit 214bbea1 on another 52 machines, had the profile's interval of 10 s. It was verified at 998,000 fills/s, with one handover of the leader for a slow disk.
+
+| Phase; median of the 7 reports that all processes measured | Half | 90% | Last | Last, in the slowest |
+| --- | --- | --- | --- | --- |
+| Snapshot verified | 71 | 109 | 177 | 282 |
+| Every account computed | 1,588 | 2,160 | 2,840 | 4,810 |
+| **The firm's figure** | | | 2,883 | 4,831 |
+| The accounts written as CSV and synced | 2,065 | 2,662 | 3,748 | 6,603 |
+
+The workers' machines computed on 6.3 of 8 cores at the median, and lost up to 3.1 to their hosts. So the report is bound by their CPUs, and its tail by the slowest. One generator had
+acknowledgement gaps of up to 6.8 s, for an unknown reason; the busy gateways' p99 was 2.3 to 9.9 s. The books' cuts took up to 1,088 beside the reports.
+
+Raw TCP streams of a cut's bytes between those machines, eight rounds: 570 to 810 for the median machine, and 1,450 to 2,090 for the last.
+
 ## Faults at this size
 
 One trial each.
