@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.ruthven.cli.framework.CommandFailedException;
 import io.ruthven.cli.framework.Polling;
 import io.ruthven.loadgen.scenario.Signal;
+import io.ruthven.storage.file.DiskDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -21,7 +22,7 @@ import java.util.stream.Stream;
 public final class LocalReplica {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
-    private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(5);
 
     private final int id;
     private final int port;
@@ -98,7 +99,7 @@ public final class LocalReplica {
 
     Process spawnProcess() {
         // A killed predecessor keeps its sockets until the kernel has freed its memory.
-        if (!Polling.waitUntil(PORT_RELEASE_TIMEOUT, () -> LoopbackPorts.isFree(port))) {
+        if (!Polling.waitUntil(RELEASE_TIMEOUT, () -> LoopbackPorts.isFree(port))) {
             throw new CommandFailedException("cannot start " + this + ": port " + port + " is in use");
         }
         Path configFile = Files.exists(getOwnConfigFile()) ? getOwnConfigFile() : clusterConfigFile;
@@ -159,7 +160,9 @@ public final class LocalReplica {
                 throw new CommandFailedException(this + " is still running after SIGKILL");
             }
         }
-        Polling.waitUntil(PORT_RELEASE_TIMEOUT, () -> LoopbackPorts.isFree(port));
+        // An exiting process loses its arguments before its files, and it may not have bound its port.
+        Polling.waitUntil(
+                RELEASE_TIMEOUT, () -> LoopbackPorts.isFree(port) && DiskDirectory.isUnlocked(getDataDirectory()));
     }
 
     /** The argument check excludes a zombie, which has no arguments, and another process that has reused the PID. */

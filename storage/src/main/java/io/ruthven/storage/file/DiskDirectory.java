@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /** A directory on a real file system, locked against other processes. Uses direct I/O where it is supported. */
 public final class DiskDirectory implements DataDirectory {
+    private static final String LOCK_NAME = "lock";
     private static final Logger LOG = LoggerFactory.getLogger(DiskDirectory.class);
 
     private static final FileAttribute<?> PRIVATE_FILE =
@@ -57,7 +58,7 @@ public final class DiskDirectory implements DataDirectory {
         Path root = path.toAbsolutePath();
         try {
             createDirectories(root);
-            Path lockPath = root.resolve("lock");
+            Path lockPath = root.resolve(LOCK_NAME);
             // Closing any descriptor of a file releases its POSIX lock, so the probe precedes the lock.
             Set<OpenOption> openOptions = probeOpenOptions(lockPath);
             syncExistingNames(root);
@@ -222,6 +223,15 @@ public final class DiskDirectory implements DataDirectory {
         } catch (IOException | ReflectiveOperationException | UnsupportedOperationException e) {
             LOG.warn("Direct I/O is unavailable in {} ({}); using the page cache", getParent(path), e.getMessage());
             return Set.of(READ, WRITE);
+        }
+    }
+
+    /** Returns whether no other process has opened the directory {@code root}, which this process must not have open. */
+    public static boolean isUnlocked(Path root) {
+        try (FileChannel channel = FileChannel.open(root.resolve(LOCK_NAME), WRITE)) {
+            return channel.tryLock() != null;
+        } catch (IOException lockFileIsMissing) {
+            return true;
         }
     }
 
