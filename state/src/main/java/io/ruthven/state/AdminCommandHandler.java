@@ -256,7 +256,7 @@ final class AdminCommandHandler {
     /** Returns the name of the marks version that the history must supply before {@code command} applies, if any. */
     Optional<String> findMarksToRestore(Command command) {
         return Optional.of(getRequiredMarks(command))
-                .filter(name -> !name.isEmpty() && log.getVersion() > 1 && !marks.isLoaded(name))
+                .filter(name -> !name.isEmpty() && log.hasFeature(Feature.DATED_MARKS) && !marks.isLoaded(name))
                 .filter(name -> marks.findCommitPosition(name) > getOldestPosition());
     }
 
@@ -279,7 +279,7 @@ final class AdminCommandHandler {
     }
 
     void beginSharedCuts() {
-        sharedCuts = log.getVersion() > 1 ? new HashMap<>() : null;
+        sharedCuts = log.hasFeature(Feature.SHARED_CUTS) ? new HashMap<>() : null;
     }
 
     private Result createCut(CreateCut request) {

@@ -4,6 +4,7 @@ import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.EndOfDay;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.FreezeDates;
 import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.Reason;
@@ -92,9 +93,10 @@ final class EndOfDayRules {
         CutInfo latest = cuts.findEndOfDay(pin.tradeDate());
         int revision =
                 latest == null ? 1 : Objects.requireNonNull(latest.endOfDay()).revision() + 1;
-        String marksVersion = latest != null && pin.marksVersion().isEmpty() && log.getVersion() >= 2
-                ? latest.marksVersion()
-                : pin.marksVersion();
+        String marksVersion =
+                latest != null && pin.marksVersion().isEmpty() && log.hasFeature(Feature.END_OF_DAY_CHECKS)
+                        ? latest.marksVersion()
+                        : pin.marksVersion();
         return cutCreator.apply(
                 new CreateCut(pin.requestId(), marksVersion, pin.formatVersion()),
                 new EndOfDay(pin.tradeDate(), revision, countFills(pin.tradeDate())));
@@ -113,7 +115,7 @@ final class EndOfDayRules {
     void applyClosing(CloseDates close) {
         LocalDate tradeDate = close.tradeDate();
         long archivedPosition = Math.max(catalogs.getClosedDates().archivedPosition(), close.archivedPosition());
-        if (log.getVersion() >= 3) {
+        if (log.hasFeature(Feature.SOURCE_PROGRESS)) {
             catalogs.setSources(catalogs.getSources()
                     .withClosing(tradeDate, state.getLedger().getSourceStatistics()));
         }
@@ -139,7 +141,7 @@ final class EndOfDayRules {
         if (isRefusedAsFuture(tradeDate, pin.confirmed())) {
             return Reason.DATE_IN_FUTURE;
         }
-        if (log.getVersion() >= 2
+        if (log.hasFeature(Feature.END_OF_DAY_CHECKS)
                 && latest != null
                 && latest.marksVersion().isEmpty()
                 && pin.marksVersion().isEmpty()
@@ -169,7 +171,7 @@ final class EndOfDayRules {
      */
     private boolean isRefusedAsFuture(LocalDate tradeDate, boolean confirmed) {
         long currentEpochDay = TimeUnit.MICROSECONDS.toDays(log.getTimestampMicros());
-        if (log.getVersion() < 2 || tradeDate.toEpochDay() <= currentEpochDay) {
+        if (!log.hasFeature(Feature.END_OF_DAY_CHECKS) || tradeDate.toEpochDay() <= currentEpochDay) {
             return false;
         }
         long maxEpochDay = Math.max(currentEpochDay, getFirstOpenDate().toEpochDay()) + MAX_DAYS_AHEAD;

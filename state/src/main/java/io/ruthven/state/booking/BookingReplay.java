@@ -2,6 +2,7 @@ package io.ruthven.state.booking;
 
 import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Retirement;
 import io.ruthven.protocol.command.Reversal;
@@ -77,7 +78,7 @@ public final class BookingReplay {
     /** A retired instrument keeps its index here, because other threads have already resolved later records. */
     private static void replayReferenceData(BookingContext context, Booking booking, long position) {
         ReferenceCatalog reference = context.catalogs().getReference();
-        if (booking instanceof Split split && !context.isVersion1()) {
+        if (booking instanceof Split split && context.hasFeature(Feature.DATED_ACTIONS)) {
             reference.setActions(reference.getActions().withSplit(new BookedAction<>(position, position, split)));
         } else if (booking instanceof Reversal reversal) {
             reference.getActions().getAllSplits().stream()

@@ -233,8 +233,8 @@ public final class Ledger {
     /** Returns a task for a worker that scans the history for {@code command} of the next log entry, if that needs one. */
     public Optional<Runnable> createHistoryPreload(Command command) {
         if (command instanceof Genesis genesis
-                && genesis.stateMachineVersion() >= 3
-                && !context.isAtLeastVersion3()
+                && Feature.AMENDMENT_TIMELINES.isActiveIn(genesis.stateMachineVersion())
+                && !context.hasFeature(Feature.AMENDMENT_TIMELINES)
                 && catalogs.getLog().getGenesis() != null) {
             return Optional.of(tradeDateRepair.createPreload());
         }
@@ -292,9 +292,9 @@ public final class Ledger {
 
     /** Returns the result, with its reason, of a retry of the bookings that applied at {@code originalPosition}. */
     public Result explainDuplicate(Command command, long originalPosition) {
-        return context.isVersion1()
-                ? Result.ofDuplicate(originalPosition)
-                : TradeRules.explainDuplicate(context, IdentityCheck.getBookings(command), originalPosition);
+        return context.hasFeature(Feature.DUPLICATE_REASONS)
+                ? TradeRules.explainDuplicate(context, IdentityCheck.getBookings(command), originalPosition)
+                : Result.ofDuplicate(originalPosition);
     }
 
     /** Rejects a retired ID, and a definition that would reinterpret rows or pending amendments. */

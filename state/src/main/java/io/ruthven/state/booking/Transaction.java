@@ -7,6 +7,7 @@ import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.CorporateAction;
 import io.ruthven.protocol.command.Execution;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Instrument;
@@ -98,7 +99,7 @@ final class Transaction implements Booking.Visitor {
                 Reason.ROW_HAS_BALANCE);
         rejectIf(mayHaveRetiredRow(opening.accountId(), opening.instrumentId()), Reason.ROW_HAS_BALANCE);
         changes.addBooking(opening, List.of(change), epochDay - 1);
-        if (!context.isVersion1()) {
+        if (context.hasFeature(Feature.DATED_OPENINGS)) {
             commitActions.add(
                     () -> context.book().raiseOpeningDate(opening.accountId(), opening.instrumentId(), epochDay));
         }
@@ -153,7 +154,7 @@ final class Transaction implements Booking.Visitor {
             ReferenceCatalog reference = context.catalogs().getReference();
             commitActions.add(
                     () -> reference.removeAction(action.instrumentId(), original.position(), context.getPosition()));
-            if (!context.isAtLeastVersion3()) {
+            if (!context.hasFeature(Feature.ORDER_INDEPENDENT_ACTIONS)) {
                 commitActions.add(() -> reference.removeVersion1Action(action.instrumentId(), original.position()));
             }
         } else if (original.command() instanceof OpeningBooking) {

@@ -188,7 +188,9 @@ public final class Catalogs {
 
     /** Returns the retained segments that apply may read. */
     public List<HistorySegment> getHotSegments() {
-        return log.getVersion() == 1 ? checkpoints.getRecentSegments() : checkpoints.getOpenSegments(closedDates);
+        return log.hasFeature(Feature.RETAINED_HISTORY)
+                ? checkpoints.getOpenSegments(closedDates)
+                : checkpoints.getRecentSegments();
     }
 
     public StoredCatalog getStored() {
@@ -237,7 +239,7 @@ public final class Catalogs {
     /** Adds a checkpoint at the current position, applies the retention period, and bounds the records in memory. */
     public void addCheckpoint(int maxEpochDay) {
         releaseExpiredCuts();
-        if (log.getVersion() == 1) {
+        if (!log.hasFeature(Feature.RETAINED_HISTORY)) {
             checkpoints.addVersion1Checkpoint(log.getPosition(), maxEpochDay, cuts, closedDates);
             return;
         }
@@ -258,7 +260,7 @@ public final class Catalogs {
 
     /** Returns whether a checkpoint would free files or much memory, however few commands precede it. */
     public boolean isCheckpointDue() {
-        return log.getVersion() > 1
+        return log.hasFeature(Feature.RETAINED_HISTORY)
                 && (hasReleasedFile
                         || (cuts.getRetentionSeconds() > 0 && hasExpiredHistory())
                         || getRecentCount() - recentCountAtCheckpoint >= 2 * MAX_EVICTION_COUNT);
@@ -324,7 +326,7 @@ public final class Catalogs {
         marks.encode(writer);
         cuts.encode(writer, log.getVersion());
         checkpoints.encode(writer, log.getVersion());
-        if (log.getVersion() > 1) {
+        if (log.hasFeature(Feature.RETAINED_HISTORY)) {
             stored.encode(writer);
         }
         writer.writeList(reports, ChecksumReport::encodeBody);
@@ -333,7 +335,7 @@ public final class Catalogs {
         }
         closedDates.encode(writer);
         pending.encode(writer, log.getVersion());
-        if (log.getVersion() >= 3) {
+        if (log.hasFeature(Feature.SOURCE_PROGRESS)) {
             sources.encode(writer, log);
         }
         if (log.hasFeature(Feature.ROW_DIGESTS)) {
@@ -356,7 +358,7 @@ public final class Catalogs {
                 MarksCatalog.decode(reader, log),
                 CutCatalog.decode(reader, log.getVersion()),
                 CheckpointCatalog.decode(reader, log.getVersion()));
-        if (log.getVersion() > 1) {
+        if (log.hasFeature(Feature.RETAINED_HISTORY)) {
             catalogs.setStored(StoredCatalog.decode(reader));
         }
         catalogs.reports.addAll(
@@ -366,7 +368,7 @@ public final class Catalogs {
         }
         catalogs.closedDates = ClosedDates.decode(reader);
         catalogs.pending = PendingAmendments.decode(reader, log.getVersion());
-        if (log.getVersion() >= 3) {
+        if (log.hasFeature(Feature.SOURCE_PROGRESS)) {
             catalogs.sources = SourceCatalog.decode(reader, log);
         }
         if (log.hasFeature(Feature.ROW_DIGESTS)) {
@@ -378,7 +380,7 @@ public final class Catalogs {
             catalogs.reference.decodeAccountSummary(reader);
         }
         catalogs.recentCountAtCheckpoint = catalogs.getRecentCount();
-        if (log.getVersion() == 1) {
+        if (!log.hasFeature(Feature.RETAINED_HISTORY)) {
             catalogs.checkpoints.selectVersion1Files(catalogs.cuts, catalogs.closedDates);
         }
         return catalogs;

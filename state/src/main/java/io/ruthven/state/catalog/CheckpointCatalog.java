@@ -2,6 +2,7 @@ package io.ruthven.state.catalog;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.rows.collection.PersistentMap;
 import io.ruthven.state.catalog.StoredFile.Kind;
 import io.ruthven.state.history.HistorySegment;
@@ -290,7 +291,7 @@ public final class CheckpointCatalog {
 
     void encode(ByteWriter writer, int version) {
         writer.writeList(entries.values(), Entry::encode);
-        if (version > 1) {
+        if (Feature.RETAINED_HISTORY.isActiveIn(version)) {
             writer.writeVarLong(deletionPosition).writeVarLong(oldestPosition).writeVarLong(upgradeCheckpointPosition);
             writer.writeList(checkpoints.values(), RetainedCheckpoint::encode);
             writer.writeList(
@@ -304,7 +305,7 @@ public final class CheckpointCatalog {
     static CheckpointCatalog decode(ByteReader reader, int version) {
         CheckpointCatalog catalog = new CheckpointCatalog();
         reader.readList(Entry::decode).forEach(catalog::putEntry);
-        if (version > 1) {
+        if (Feature.RETAINED_HISTORY.isActiveIn(version)) {
             catalog.deletionPosition = reader.readVarLong();
             catalog.oldestPosition = reader.readVarLong();
             catalog.upgradeCheckpointPosition = reader.readVarLong();

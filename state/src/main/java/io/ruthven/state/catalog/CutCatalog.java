@@ -4,6 +4,7 @@ import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.EndOfDay;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.cut.CutRoot;
 import io.ruthven.rows.collection.PersistentMap;
 import java.time.LocalDate;
@@ -193,22 +194,18 @@ public final class CutCatalog {
     public boolean addPastCut(CutInfo cut, int version) {
         CutEntry existing = findEntry(cut.position()).orElse(null);
         if (existing == null) {
-            putEntry(new CutEntry(cut, CutEntry.Retention.PAST, version >= 3, 0));
+            putEntry(new CutEntry(cut, CutEntry.Retention.PAST, Feature.EXACT_PAST_CUTS.isActiveIn(version), 0));
             return true;
         }
         boolean isEndOfDay = existing.cut().endOfDay() != null;
         if (existing.isReleased() && isEndOfDay) {
             return false;
         }
-        if (existing.isReleased() || (version >= 3 && !isEndOfDay)) {
+        if (existing.isReleased() || (Feature.EXACT_PAST_CUTS.isActiveIn(version) && !isEndOfDay)) {
             if (!existing.isReleased()) {
                 // A stored entry must not count beside the recent one.
                 releaseCut(cut.position());
             }
-            putEntry(existing.withRetention(CutEntry.Retention.PAST));
-        } else if (version >= 3 && !existing.isPast() && existing.cut().endOfDay() == null) {
-            // The release overrides a stored entry, which would otherwise count beside the recent one.
-            releaseCut(cut.position());
             putEntry(existing.withRetention(CutEntry.Retention.PAST));
         }
         addAlias(cut.requestId(), cut.position());
@@ -346,7 +343,7 @@ public final class CutCatalog {
 
     void encode(ByteWriter writer, int version) {
         writer.writeVarLong(retentionSeconds).writeList(recentEntries.values(), CutEntry::encode);
-        if (version > 1) {
+        if (Feature.SHARED_CUTS.isActiveIn(version)) {
             writer.writeList(aliases.values(), CutRequest::encode).writeVarLong(deletedEndPosition);
             writer.writeVarLong(releasedEndPosition).writeList(overrides.values(), CutEntry::encode);
         }
@@ -356,7 +353,7 @@ public final class CutCatalog {
         CutCatalog catalog = new CutCatalog();
         catalog.retentionSeconds = reader.readVarLong();
         reader.readList(CutEntry::decode).forEach(catalog::putEntry);
-        if (version > 1) {
+        if (Feature.SHARED_CUTS.isActiveIn(version)) {
             reader.readList(CutRequest::decode).forEach(alias -> catalog.addAlias(alias.requestId(), alias.position()));
             catalog.deletedEndPosition = reader.readVarLong();
             catalog.releasedEndPosition = reader.readVarLong();

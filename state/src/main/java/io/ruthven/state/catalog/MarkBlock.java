@@ -3,6 +3,7 @@ package io.ruthven.state.catalog;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.BookedAction;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.Mark;
 import io.ruthven.protocol.command.MarksVersion;
 import io.ruthven.protocol.command.Split;
@@ -111,6 +112,6 @@ final class MarkBlock {
                 ratio = ratio.withSplit(split.action());
             }
         }
-        return version >= 3 ? ratio.convertMark(mark) : ratio.convertExactly(mark);
+        return Feature.DATED_MARK_ROWS.isActiveIn(version) ? ratio.convertMark(mark) : ratio.convertExactly(mark);
     }
 }

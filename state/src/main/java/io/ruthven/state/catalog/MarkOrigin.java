@@ -3,6 +3,7 @@ package io.ruthven.state.catalog;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.BookedAction;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.Split;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
@@ -47,7 +48,7 @@ record MarkOrigin(long epochDay, long position, long rowEpochDay) {
         if (asOf != null) {
             return new MarkOrigin(asOf.toLocalDate().toEpochDay(), ABSENT);
         }
-        return log.getVersion() >= 3
+        return log.hasFeature(Feature.DATED_MARK_ROWS)
                 ? new MarkOrigin(TimeUnit.MICROSECONDS.toDays(log.getTimestampMicros()), log.getPosition())
                 : ofPosition(log.getPosition());
     }
@@ -63,7 +64,9 @@ record MarkOrigin(long epochDay, long position, long rowEpochDay) {
      */
     Units findUnits(BookedAction<Split> split, ActionCatalog actions, int version) {
         if (epochDay == ABSENT) {
-            return position >= split.position() || (version >= 3 && followsReversedSplit(split, actions, position))
+            return position >= split.position()
+                            || (Feature.DATED_MARK_ROWS.isActiveIn(version)
+                                    && followsReversedSplit(split, actions, position))
                     ? Units.NEW
                     : Units.OLD;
         }

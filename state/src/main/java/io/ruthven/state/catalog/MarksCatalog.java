@@ -6,6 +6,7 @@ import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.CommitDatedMarks;
 import io.ruthven.protocol.command.CommitMarks;
 import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.MarksChunk;
 import io.ruthven.protocol.command.MarksDate;
 import io.ruthven.protocol.command.MarksVersion;
@@ -45,7 +46,7 @@ public final class MarksCatalog {
     private record LiveVersion(String name, long asOfMicros, long loadMicros) {
         /** Marks observed since this version was loaded also supersede it, so a future time cannot keep it live. */
         boolean isSupersededBy(LiveVersion other, int version) {
-            long toleranceMicros = version >= 3 ? MAX_CLOCK_ERROR_MICROS : 0;
+            long toleranceMicros = Feature.DATED_MARK_ROWS.isActiveIn(version) ? MAX_CLOCK_ERROR_MICROS : 0;
             return other.asOfMicros >= asOfMicros
                     || (other.asOfMicros >= loadMicros && other.asOfMicros <= other.loadMicros + toleranceMicros);
         }
@@ -99,9 +100,9 @@ public final class MarksCatalog {
         if (version == null) {
             return null;
         }
-        return log.getVersion() == 1
-                ? version.contents().getLoadedMarks()
-                : version.contents().convertUnits(reference, log.getVersion());
+        return log.hasFeature(Feature.DATED_MARKS)
+                ? version.contents().convertUnits(reference, log.getVersion())
+                : version.contents().getLoadedMarks();
     }
 
     /** Returns the names of the loaded versions in order of use, except that the live one is last. */
@@ -137,7 +138,7 @@ public final class MarksCatalog {
             return Result.ofRejected(Reason.UNKNOWN_INSTRUMENT);
         }
         // A version has one mark per instrument. The factor allows for retirements during the upload.
-        boolean isOversized = log.getVersion() > 1
+        boolean isOversized = log.hasFeature(Feature.DATED_MARKS)
                 && uploads.countMarksWith(chunk)
                         > 2L * reference.getInstruments().size();
         return isOversized ? Result.ofRejected(Reason.MARKS_INCOMPLETE) : null;
@@ -155,7 +156,9 @@ public final class MarksCatalog {
             return Result.ofConflict(existing.position());
         }
         if (existing != null && !isReloadable(existing)) {
-            return log.getVersion() >= 3 || isLoaded(existing.name()) || existing.position() > oldestPosition
+            return log.hasFeature(Feature.DATED_MARK_ROWS)
+                            || isLoaded(existing.name())
+                            || existing.position() > oldestPosition
                     ? Result.ofDuplicate(existing.position())
                     : Result.ofRejected(Reason.MARKS_DELETED);
         }
@@ -173,7 +176,7 @@ public final class MarksCatalog {
     /** Returns why a command cannot use the version {@code name}, which is not loaded. */
     public Reason explainAbsence(String name, long oldestPosition) {
         long position = findCommitPosition(name);
-        return log.getVersion() > 1 && position > 0 && position <= oldestPosition
+        return log.hasFeature(Feature.DATED_MARKS) && position > 0 && position <= oldestPosition
                 ? Reason.MARKS_DELETED
                 : Reason.UNKNOWN_MARKS_VERSION;
     }
@@ -183,7 +186,7 @@ public final class MarksCatalog {
         MarkSet changes =
                 MarkSet.of(Objects.requireNonNull(uploads.assembleVersion(commit)), MarkOrigin.of(command.asOf(), log));
         uploads = uploads.withoutUpload(commit.version(), commit.checksum());
-        if (log.getVersion() >= 3) {
+        if (log.hasFeature(Feature.DATED_MARK_ROWS)) {
             String datesChecksum = MarksVersion.getDatesChecksum(commit.checksum());
             changes = changes.withRowDates(uploads.listMarks(commit.version(), datesChecksum));
             uploads = uploads.withoutUpload(commit.version(), datesChecksum);
@@ -203,7 +206,7 @@ public final class MarksCatalog {
     /** Defers the unloading of a version. */
     public void recordUse(String name) {
         LoadedVersion version = loadedVersions.get(name);
-        if (version != null && log.getVersion() > 1) {
+        if (version != null && log.hasFeature(Feature.DATED_MARKS)) {
             loadVersion(version.contents(), log.getPosition());
         }
     }
@@ -244,7 +247,7 @@ public final class MarksCatalog {
                 loadedVersions = loadedVersions.remove(version.getName());
             }
         }
-        if (log.getVersion() > 1) {
+        if (log.hasFeature(Feature.DATED_MARKS)) {
             uploads = uploads.withoutUploadsBefore(position);
         }
     }
@@ -255,7 +258,7 @@ public final class MarksCatalog {
      */
     void upgradeToVersion2(CutCatalog cuts) {
         long loadMicros = log.getTimestampMicros();
-        if (log.getVersion() >= 3) {
+        if (log.hasFeature(Feature.DATED_MARK_ROWS)) {
             long livePosition = findCommitPosition(live.name());
             loadMicros = cuts.getEndOfDayCuts().stream()
                     .filter(cut -> cut.position() < livePosition)
@@ -303,7 +306,7 @@ public final class MarksCatalog {
 
     void encode(ByteWriter writer) {
         writer.writeString(live.name());
-        if (log.getVersion() == 1) {
+        if (!log.hasFeature(Feature.DATED_MARKS)) {
             writer.writeList(recentCommits.values(), this::encodeVersion1Entry);
         } else {
             writer.writeLong(live.asOfMicros()).writeLong(live.loadMicros());
@@ -319,7 +322,7 @@ public final class MarksCatalog {
 
     static MarksCatalog decode(ByteReader reader, LogState log) {
         MarksCatalog catalog = new MarksCatalog(log);
-        if (log.getVersion() == 1) {
+        if (!log.hasFeature(Feature.DATED_MARKS)) {
             catalog.live = new LiveVersion(reader.readString(), Long.MIN_VALUE, 0);
             readEach(reader, () -> catalog.decodeVersion1Entry(reader));
         } else {
@@ -358,7 +361,7 @@ public final class MarksCatalog {
     }
 
     private MarksCommit putCommit(CommitDatedMarks command, long position) {
-        if (log.getVersion() == 1) {
+        if (!log.hasFeature(Feature.DATED_MARKS)) {
             version1Commands = version1Commands.put(command.commit().version(), command.commit());
         }
         MarksCommit commit = MarksCommit.of(command, position);
@@ -381,7 +384,7 @@ public final class MarksCatalog {
 
     /** In version 1 a client loads an unloaded version again, which makes it the live one. */
     private boolean isReloadable(MarksCommit commit) {
-        return log.getVersion() == 1 && !isLoaded(commit.name());
+        return !log.hasFeature(Feature.DATED_MARKS) && !isLoaded(commit.name());
     }
 
     private boolean isLive(LoadedVersion version) {
@@ -396,7 +399,7 @@ public final class MarksCatalog {
 
     private void unloadExcessVersions() {
         int excessCount = loadedVersions.size() - MAX_LOADED_COUNT;
-        if (log.getVersion() > 1 && excessCount > 0) {
+        if (log.hasFeature(Feature.DATED_MARKS) && excessCount > 0) {
             getVersionNames().subList(0, excessCount).forEach(name -> loadedVersions = loadedVersions.remove(name));
         }
     }

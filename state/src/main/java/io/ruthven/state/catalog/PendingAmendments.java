@@ -3,6 +3,7 @@ package io.ruthven.state.catalog;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Amendment;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.PendingAmendment;
 import io.ruthven.rows.collection.PersistentMap;
@@ -144,7 +145,7 @@ public final class PendingAmendments {
 
     void encode(ByteWriter writer, int version) {
         writer.writeList(byId.values(), PendingAmendment::encodeWithChecks);
-        if (version >= 3) {
+        if (Feature.ATTEMPT_ORDER.isActiveIn(version)) {
             for (PendingAmendment pending : byId.values()) {
                 Objects.requireNonNull(findFirstAttempt(pending.amendment().id()))
                         .encode(writer);
@@ -157,7 +158,7 @@ public final class PendingAmendments {
         for (PendingAmendment pending : reader.readList(PendingAmendment::decode)) {
             amendments = amendments.withAmendment(pending);
         }
-        if (version >= 3) {
+        if (Feature.ATTEMPT_ORDER.isActiveIn(version)) {
             for (PendingAmendment pending : amendments.getAll()) {
                 amendments = amendments.withFirstAttempt(pending.amendment().id(), Attempt.decode(reader));
             }

@@ -181,7 +181,7 @@ public final class ReferenceCatalog {
 
     /** Removes all that is known of an instrument, except that its ID is taken. */
     public void retireInstrument(int instrumentId, LogState log) {
-        String symbol = log.getVersion() >= 3
+        String symbol = log.hasFeature(Feature.RETIREMENT_RECORDS)
                 ? Objects.requireNonNull(findInstrument(instrumentId)).symbol()
                 : null;
         instruments = instruments.remove(instrumentId);
@@ -278,12 +278,12 @@ public final class ReferenceCatalog {
         writer.writeList(
                 version1Actions.values(),
                 (action, output) -> output.writeInt(action.instrumentId()).writeVarLong(action.position()));
-        if (version > 1) {
+        if (Feature.DATED_ACTIONS.isActiveIn(version)) {
             actions.encode(writer);
             retiredIds.encode(writer);
             writer.writeList(principals, (principal, output) -> output.writeString(principal));
         }
-        if (version >= 3) {
+        if (Feature.RETIREMENT_RECORDS.isActiveIn(version)) {
             lockedUnitIds.encode(writer);
             retiredRowAccountIds.encode(writer);
         }
@@ -302,7 +302,7 @@ public final class ReferenceCatalog {
         for (int count = reader.readVarInt(reader.getRemaining()); count > 0; count--) {
             catalog.putVersion1Action(reader.readInt(), reader.readVarLong());
         }
-        if (version > 1) {
+        if (Feature.DATED_ACTIONS.isActiveIn(version)) {
             catalog.actions = ActionCatalog.decode(reader);
             for (BookedAction<Split> split : catalog.actions.getAllSplits()) {
                 if (!catalog.hasInstrument(split.action().instrumentId())) {
@@ -313,7 +313,7 @@ public final class ReferenceCatalog {
             catalog.retiredIds = RetiredIds.decode(reader);
             catalog.principals = List.copyOf(reader.readList(ByteReader::readString));
         }
-        if (version >= 3) {
+        if (Feature.RETIREMENT_RECORDS.isActiveIn(version)) {
             catalog.lockedUnitIds = RetiredIds.decode(reader);
             catalog.retiredRowAccountIds = RetiredIds.decode(reader);
         }

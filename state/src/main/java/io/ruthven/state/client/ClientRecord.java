@@ -2,6 +2,7 @@ package io.ruthven.state.client;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
@@ -145,7 +146,7 @@ final class ClientRecord {
         writer.writeVarLong(firstRetainedSequence).writeVarLong(nextSequence).writeVarLong(lastPosition);
         writer.writeList(ranges.values(), ResultRange::encode);
         skipped.encode(writer);
-        if (version >= 3) {
+        if (Feature.CLIENT_DATES.isActiveIn(version)) {
             writer.writeVarLong(endEpochDay);
         }
     }
@@ -158,7 +159,7 @@ final class ClientRecord {
         reader.readList(input -> new ResultRange(input.readVarLong(), input.readVarLong(), Result.decode(input)))
                 .forEach(client::addRange);
         client.skipped.decode(reader);
-        client.endEpochDay = version >= 3 ? reader.readVarInt(Integer.MAX_VALUE) : 0;
+        client.endEpochDay = Feature.CLIENT_DATES.isActiveIn(version) ? reader.readVarInt(Integer.MAX_VALUE) : 0;
         return client;
     }
 

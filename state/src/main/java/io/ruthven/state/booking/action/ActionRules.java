@@ -6,6 +6,7 @@ import io.ruthven.protocol.command.BackOfficeBooking;
 import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.CorporateAction;
 import io.ruthven.protocol.command.Expiry;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.InstrumentBooking;
 import io.ruthven.protocol.command.OpeningPosition;
@@ -109,7 +110,7 @@ public final class ActionRules {
     public void checkReversal(Reversal reversal, CorporateAction action, long position) {
         // The dates in between would keep the new units, although no later booking of theirs would be converted.
         rejectIf(
-                context.isAtLeastVersion3()
+                context.hasFeature(Feature.ORDER_INDEPENDENT_ACTIONS)
                         && action instanceof Split
                         && reversal.id().getEpochDay() > action.id().getEpochDay(),
                 Reason.NOT_REVERSIBLE);
@@ -120,7 +121,7 @@ public final class ActionRules {
             context.rejectIfSuperseded(
                     expiry.delivery().instrumentId(),
                     position,
-                    context.isAtLeastVersion3()
+                    context.hasFeature(Feature.ORDER_INDEPENDENT_ACTIONS)
                             ? context.getActions().getTermsEpochDay(expiry)
                             : expiry.id().getEpochDay());
         }
@@ -129,7 +130,7 @@ public final class ActionRules {
     /** Updates the reference data for an action that was applied at {@code position}. */
     public void registerAction(CorporateAction action, long position) {
         ReferenceCatalog reference = context.catalogs().getReference();
-        if (context.isVersion1()) {
+        if (!context.hasFeature(Feature.DATED_ACTIONS)) {
             reference.putVersion1Action(action.instrumentId(), position);
             return;
         }
@@ -152,7 +153,7 @@ public final class ActionRules {
                     reference.retireInstrument(
                             retirement.instrumentId(), context.catalogs().getLog());
                     context.book().removeInstrument(retirement.instrumentId());
-                } else if (context.catalogs().getLog().getVersion() >= 3) {
+                } else if (context.catalogs().getLog().hasFeature(Feature.RETIREMENT_RECORDS)) {
                     reference.lockUnits(retirement.instrumentId());
                 }
             }

@@ -2,6 +2,7 @@ package io.ruthven.state.booking.action;
 
 import io.ruthven.protocol.command.BackOfficeBooking;
 import io.ruthven.protocol.command.CorporateAction;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Result;
@@ -95,7 +96,7 @@ final class BulkChanges implements ActionChanges, PlannedChanges {
         defineGeneratedInstrument(context, generatedInstrument, result, principal);
         deltasByInstrument.values().forEach(context.book()::addDeltas);
         int[] removedAccountIds = removals.flushTo(context.book());
-        if (context.isAtLeastVersion3()
+        if (context.hasFeature(Feature.RETIREMENT_RECORDS)
                 && booking instanceof Retirement retirement
                 && !retirement.removesInstrument()) {
             Arrays.stream(removedAccountIds).forEach(context.catalogs().getReference()::recordRetiredRow);

@@ -6,6 +6,7 @@ import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.CorporateAction;
 import io.ruthven.protocol.command.Expiry;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Retirement;
@@ -56,7 +57,7 @@ public final class CorporateActionPlan {
             rejectIfSplitAfter(instrument, action.id().getEpochDay() - 1);
             receivingInstrument = instrument;
         }
-        unitsEpochDay = action instanceof Expiry expiry && isAtLeastVersion3()
+        unitsEpochDay = action instanceof Expiry expiry && isOrderIndependent()
                 ? actions.getTermsEpochDay(expiry)
                 : action.id().getEpochDay();
     }
@@ -245,7 +246,7 @@ public final class CorporateActionPlan {
 
     /** Before version 3, an action skips a row whose opening position has a later date. */
     private boolean isAffected(Row row) {
-        return isAtLeastVersion3()
+        return isOrderIndependent()
                 || !RowDates.opensAfter(row.firstTradeDate(), action.id().getEpochDay());
     }
 
@@ -253,7 +254,7 @@ public final class CorporateActionPlan {
         return booking.id().getEpochDay() > action.id().getEpochDay();
     }
 
-    private boolean isAtLeastVersion3() {
-        return catalogs.getLog().getVersion() >= 3;
+    private boolean isOrderIndependent() {
+        return catalogs.getLog().hasFeature(Feature.ORDER_INDEPENDENT_ACTIONS);
     }
 }

@@ -60,7 +60,7 @@ final class InlinePlan {
         });
         // Excess decimals in any row take precedence over an overflow in an earlier one.
         if (!inexactAccountIds.isEmpty()) {
-            rejectIf(catalogs.getLog().getVersion() == 1, Reason.EXCESS_DECIMALS);
+            rejectIf(!catalogs.getLog().hasFeature(Feature.DATED_ACTIONS), Reason.EXCESS_DECIMALS);
             throw CorporateActionPlan.createRejection(action, plan.getInexactReason(), position, inexactAccountIds);
         }
         rejectIf(hasOverflow[0], Reason.OVERFLOW);
@@ -70,7 +70,7 @@ final class InlinePlan {
     }
 
     BulkChanges planReversal(Reversal reversal, BookedAction<?> reversed) {
-        if (catalogs.getLog().getVersion() < 3) {
+        if (!catalogs.getLog().hasFeature(Feature.ORDER_INDEPENDENT_ACTIONS)) {
             BulkChanges changes = new BulkChanges(reversal, reversal.id().getEpochDay());
             history.readChanges(
                     reversed,

@@ -154,7 +154,7 @@ public final class OpenHistory {
             return sumNewUnits(split, lastEpochDay);
         }
         LaterQuantities later = new LaterQuantities();
-        if (version >= 3) {
+        if (Feature.ORDER_INDEPENDENT_ACTIONS.isActiveIn(version)) {
             readLaterQuantities(action, lastEpochDay, later);
         }
         return later;

@@ -4,6 +4,7 @@ import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.Expiry;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.InstrumentUnits;
@@ -159,27 +160,24 @@ public record BookingContext(
     int getRowDate(Booking booking) {
         int epochDay = booking.id().getEpochDay();
         if (booking instanceof OpeningBooking) {
-            return isVersion1() ? epochDay - 1 : RowDates.encodeOpening(epochDay);
+            return hasFeature(Feature.DATED_OPENINGS) ? RowDates.encodeOpening(epochDay) : epochDay - 1;
         }
         return epochDay;
     }
 
-    /** Returns whether the rules of state machine version 1 are still active. They must never change. */
-    public boolean isVersion1() {
-        return catalogs.getLog().getVersion() == 1;
-    }
-
-    public boolean isAtLeastVersion3() {
-        return catalogs.getLog().getVersion() >= 3;
+    /** The rules without a feature replay the logs of earlier releases, so they must never change. */
+    public boolean hasFeature(Feature feature) {
+        return catalogs.getLog().hasFeature(feature);
     }
 
     public boolean precedesVersion3(long position) {
-        return !isAtLeastVersion3() || position < catalogs.getLog().getVersion3Position();
+        return !hasFeature(Feature.AMENDMENT_TIMELINES)
+                || position < catalogs.getLog().getVersion3Position();
     }
 
     /** Returns the trade date of {@code id} or, from version 3 on, the closed date from which it was rebooked. */
     public int getOriginalEpochDay(FillId id) {
-        return isAtLeastVersion3() ? RebookedIds.getOriginalEpochDay(id) : id.getEpochDay();
+        return hasFeature(Feature.REBOOKED_IDS) ? RebookedIds.getOriginalEpochDay(id) : id.getEpochDay();
     }
 
     public long getPosition() {
@@ -243,7 +241,7 @@ public record BookingContext(
     public void rejectIfFillSuperseded(int instrumentId, long position, int epochDay) {
         List<BookedAction<Split>> splits = getActions().getSplitsAfter(instrumentId, epochDay);
         if (!splits.isEmpty()
-                && isAtLeastVersion3()
+                && hasFeature(Feature.ORDER_INDEPENDENT_ACTIONS)
                 && position > catalogs.getLog().getVersion3Position()) {
             splits =
                     splits.stream().filter(split -> split.position() > position).toList();

@@ -1,5 +1,6 @@
 package io.ruthven.state.booking.context;
 
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.history.FillStamp;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.LogState;
@@ -43,6 +44,6 @@ public final class FillAttribution {
     }
 
     private boolean hasPrincipal() {
-        return !principal.isEmpty() && log.getVersion() > 1;
+        return !principal.isEmpty() && log.hasFeature(Feature.FILL_ATTRIBUTION);
     }
 }

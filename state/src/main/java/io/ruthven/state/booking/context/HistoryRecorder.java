@@ -273,7 +273,9 @@ public final class HistoryRecorder {
     public void recordAnnotation(Booking booking, EncodedChanges changes, int unitsEpochDay, long actionPosition) {
         int epochDay = booking.id().getEpochDay();
         EntryAnnotation annotation = new EntryAnnotation(changes.getChunkCount(), unitsEpochDay, actionPosition);
-        if (log.getVersion() >= 3 && changes.getChunkCount() > 0 && annotation.isRequiredOn(epochDay)) {
+        if (log.hasFeature(Feature.ORDER_INDEPENDENT_ACTIONS)
+                && changes.getChunkCount() > 0
+                && annotation.isRequiredOn(epochDay)) {
             record.clear();
             annotation.encode(RecordKind.CHAIN.writeTag(record));
             appendRecord(epochDay, 0);

@@ -2,6 +2,7 @@ package io.ruthven.state.booking.context;
 
 import io.ruthven.protocol.command.BookedAction;
 import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.InstrumentUnits;
 import io.ruthven.protocol.command.OpeningRows;
@@ -144,7 +145,10 @@ public final class StagedChanges {
     /** Stages the {@link SplitConversion}s of a change. */
     public void applySplits(Booking booking, RowChange change, int unitsEpochDay) {
         if (!context.getActions().getSplits(change.instrumentId()).isEmpty()) {
-            new SplitConversion(context.getActions(), context::requireInstrument, context.isAtLeastVersion3())
+            new SplitConversion(
+                            context.getActions(),
+                            context::requireInstrument,
+                            context.hasFeature(Feature.ORDER_INDEPENDENT_ACTIONS))
                     .convertChange(new DatedChange(booking, unitsEpochDay, 0, change), (split, difference) -> {
                         addActionChange(difference);
                         convertingSplits.add(split);

@@ -60,7 +60,7 @@ public final class AttemptOrder {
     }
 
     private boolean isActive() {
-        return context.isAtLeastVersion3() && !isSuperseded();
+        return context.hasFeature(Feature.ATTEMPT_ORDER) && !isSuperseded();
     }
 
     boolean isSuperseded() {

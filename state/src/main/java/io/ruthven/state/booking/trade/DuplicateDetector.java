@@ -1,6 +1,7 @@
 package io.ruthven.state.booking.trade;
 
 import io.ruthven.protocol.command.Booking;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
@@ -133,7 +134,7 @@ public final class DuplicateDetector {
             return resolveCommand(commandIndex);
         }
         long position = original.getPosition();
-        if (!context.isVersion1()
+        if (context.hasFeature(Feature.DUPLICATE_REASONS)
                 && context.recorder()
                         .mayBeAmended(batch.getBuffer(), fills.getKeyOffset(index), fills.getKeyLength(index))) {
             return resolveCommand(commandIndex);
@@ -179,7 +180,7 @@ public final class DuplicateDetector {
     }
 
     private CompletableFuture<Void> setResult(int commandIndex, List<? extends Booking> bookings, Result result) {
-        if (result.status() != Status.DUPLICATE || context.isVersion1()) {
+        if (result.status() != Status.DUPLICATE || !context.hasFeature(Feature.DUPLICATE_REASONS)) {
             batch.setEarlyResult(commandIndex, result);
             return COMPLETED;
         }

@@ -8,6 +8,7 @@ import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Correction;
 import io.ruthven.protocol.command.Execution;
+import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.PendingAmendment;
@@ -96,7 +97,7 @@ public final class TradeRules {
                 reason = Reason.CANCELLED;
             }
             if (booking instanceof BackOfficeBooking
-                    && context.isAtLeastVersion3()
+                    && context.hasFeature(Feature.REVERSED_DUPLICATES)
                     && context.recorder().findReversalPosition(booking.id()) != null) {
                 reason = Reason.ALREADY_REVERSED;
             }
@@ -118,7 +119,7 @@ public final class TradeRules {
         stagedIds.add(fill.id());
         RowChange change = context.evaluateExecution(fill.execution());
         Chain chain = chains.createChain(fill, context.getPosition());
-        if (context.isVersion1()) {
+        if (!context.hasFeature(Feature.DATED_AMENDMENTS)) {
             attachDescendants(chain, fill, (amendment, previous) -> {});
             List<RowChange> netChanges = replaceContents(fill.execution(), chain.getContents());
             netChanges.add(0, change);
@@ -148,7 +149,7 @@ public final class TradeRules {
             throw new RejectionException(Reason.ORIGINAL_MISMATCH, chain.getRootPosition());
         }
         Execution previous = chain.getContents();
-        if (context.isAtLeastVersion3()) {
+        if (context.hasFeature(Feature.AMENDMENT_TIMELINES)) {
             correctsCancelledFill |= previous == null && amendment instanceof Correction;
             stageOnTimeline(chain, amendment, amendment);
             stageDescendants(chain, amendment);
@@ -157,7 +158,7 @@ public final class TradeRules {
             return;
         }
         attachAmendment(chain, amendment);
-        if (context.isVersion1()) {
+        if (!context.hasFeature(Feature.DATED_AMENDMENTS)) {
             attachDescendants(chain, amendment, (descendant, contents) -> {});
         } else {
             correctsCancelledFill |= previous == null && amendment instanceof Correction;
@@ -176,12 +177,13 @@ public final class TradeRules {
         int totalCount = pending.getAll().size();
         int limit = totalCount > SHARED_PENDING_COUNT ? RESERVED_PENDING_COUNT : MAX_PENDING_COUNT;
         for (Amendment amendment : deferredAmendments) {
-            int count = context.isVersion1()
-                    ? totalCount
-                    : pending.countAmendments(amendment.id().source());
+            int count = context.hasFeature(Feature.PENDING_LIMIT_PER_SOURCE)
+                    ? pending.countAmendments(amendment.id().source())
+                    : totalCount;
             rejectIf(count > limit, Reason.TOO_MANY_PENDING);
             rejectIf(
-                    context.isAtLeastVersion3() && pending.hasLongerChain(amendment.id(), MAX_CHAIN_PENDING_COUNT),
+                    context.hasFeature(Feature.STRICT_PENDING_CHECKS)
+                            && pending.hasLongerChain(amendment.id(), MAX_CHAIN_PENDING_COUNT),
                     Reason.TOO_MANY_PENDING);
         }
     }
@@ -213,12 +215,12 @@ public final class TradeRules {
         if (amendment.isOriginalDateAssumed() && context.recorder().findBooking(amendment.originalId()) == null) {
             rejectIfBookedEarlier(amendment.originalId());
             rejectIf(
-                    context.isAtLeastVersion3() && isOnlyStagedEarlier(amendment.originalId()),
+                    context.hasFeature(Feature.STRICT_PENDING_CHECKS) && isOnlyStagedEarlier(amendment.originalId()),
                     Reason.ORIGINAL_DATE_REQUIRED);
         }
         pending = pending.withAmendment(new PendingAmendment(
                 context.getPosition(), context.catalogs().getLog().getTimestampMicros(), amendment));
-        if (context.isAtLeastVersion3()) {
+        if (context.hasFeature(Feature.ATTEMPT_ORDER)) {
             pending = pending.withFirstAttempt(amendment.id(), attempts.findFirstAttempt(amendment.id()));
         }
         deferredAmendments.add(amendment);
@@ -332,7 +334,9 @@ public final class TradeRules {
     }
 
     private @Nullable ChainTimeline findTimeline(Chain chain) {
-        return context.isAtLeastVersion3() ? chain.getTimeline(() -> RecordedSteps.readSteps(context, chain)) : null;
+        return context.hasFeature(Feature.AMENDMENT_TIMELINES)
+                ? chain.getTimeline(() -> RecordedSteps.readSteps(context, chain))
+                : null;
     }
 
     private boolean tryStageOnTimeline(Chain chain, Amendment amendment, Trade arrived) {
@@ -400,7 +404,7 @@ public final class TradeRules {
 
     /** Under version 2, each change has its amendment's date or, if that is closed by now, that of the {@code arrived} trade. */
     private void stageDescendants(Chain chain, Trade arrived) {
-        if (context.isAtLeastVersion3()) {
+        if (context.hasFeature(Feature.AMENDMENT_TIMELINES)) {
             stagePendingOnTimeline(chain, arrived);
             return;
         }
@@ -418,7 +422,8 @@ public final class TradeRules {
      * instrument stays pending.
      */
     private void attachDescendants(Chain chain, Trade arrived, AttachmentListener listener) {
-        Queue<Amendment> attachable = context.isVersion1() ? new ArrayDeque<>() : new PriorityQueue<>(DATE_ORDER);
+        Queue<Amendment> attachable =
+                context.hasFeature(Feature.DATED_AMENDMENTS) ? new PriorityQueue<>(DATE_ORDER) : new ArrayDeque<>();
         attachable.addAll(pending.getAmendmentsOf(arrived.id()));
         for (Amendment amendment = attachable.poll(); amendment != null; amendment = attachable.poll()) {
             if (acceptsAmendment(chain, amendment)) {
@@ -435,7 +440,10 @@ public final class TradeRules {
     private void attachAmendment(Chain chain, Amendment amendment) {
         int depth =
                 Objects.requireNonNull(chains.findLink(amendment.originalId())).depth() + 1;
-        chain.addAmendment(amendment, depth, context.isVersion1() ? SiblingOrder.VERSION_1 : SiblingOrder.VERSION_2);
+        chain.addAmendment(
+                amendment,
+                depth,
+                context.hasFeature(Feature.DATED_AMENDMENTS) ? SiblingOrder.VERSION_2 : SiblingOrder.VERSION_1);
         chains.addLink(amendment.id(), new ChainLink(chain.getRootId(), depth));
     }
 
