@@ -29,6 +29,7 @@ import io.ruthven.protocol.slice.SliceMap;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.IntakeStatus;
 import io.ruthven.protocol.wire.MembershipChange;
+import io.ruthven.protocol.wire.MigrationStatus;
 import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.RequestFailedException;
@@ -373,6 +374,11 @@ public final class RuthvenClient implements AutoCloseable {
             // A replica of release 0.3.0 lacks the query, and serves only an unsharded cluster.
             return new Versioned<>(0, SliceMap.UNSHARDED);
         });
+    }
+
+    /** Returns how far the rows have moved to shard servers. */
+    public CompletableFuture<MigrationStatus> getMigrationStatus() {
+        return query(new Query.Migration()).thenApply(answer -> MigrationStatus.decode(new ByteReader(answer.value())));
     }
 
     /** Returns the state of the slice checkpoints for one shard server, or for none if {@code shardId} is 0. */

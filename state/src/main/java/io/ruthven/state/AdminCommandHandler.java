@@ -165,6 +165,8 @@ final class AdminCommandHandler {
             case RESEND ->
                 applyAction(() -> catalogs.setSources(catalogs.getSources().withResend((Resend) command)));
             case START_SHARDING -> shardRules.startSharding((StartSharding) command);
+            case START_MIGRATION, DESCRIBE_LOCAL_ROWS, DROP_LOCAL_ROWS, ABANDON_MIGRATION ->
+                Result.ofRejected(Reason.UNSUPPORTED_VERSION);
             case REGISTER_SHARD -> shardRules.registerShard((RegisterShard) command);
             case MARK_READ, MARK_LOOKUP -> markRead((MarkRead) command);
             case ASSIGN_COPY -> shardRules.assignCopy((AssignCopy) command);

@@ -6,6 +6,7 @@ import static io.ruthven.state.Commands.STOCK;
 import static io.ruthven.state.Commands.createBackOfficeId;
 import static io.ruthven.state.Commands.createId;
 
+import io.ruthven.protocol.command.AbandonMigration;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Adjustment;
 import io.ruthven.protocol.command.AdvanceLogTime;
@@ -26,8 +27,10 @@ import io.ruthven.protocol.command.CreatePastCut;
 import io.ruthven.protocol.command.DefineSource;
 import io.ruthven.protocol.command.DeleteHistory;
 import io.ruthven.protocol.command.DescribeCut;
+import io.ruthven.protocol.command.DescribeLocalRows;
 import io.ruthven.protocol.command.DismissPending;
 import io.ruthven.protocol.command.DrainShard;
+import io.ruthven.protocol.command.DropLocalRows;
 import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.Expiry;
 import io.ruthven.protocol.command.FileReport;
@@ -73,6 +76,7 @@ import io.ruthven.protocol.command.SetRetention;
 import io.ruthven.protocol.command.SliceReport;
 import io.ruthven.protocol.command.Split;
 import io.ruthven.protocol.command.StageChanges;
+import io.ruthven.protocol.command.StartMigration;
 import io.ruthven.protocol.command.StartSharding;
 import io.ruthven.protocol.command.Trade;
 import io.ruthven.protocol.command.Transfer;
@@ -226,6 +230,10 @@ final class TinyBookGenerator {
                 new JoinCopies(1, new UUID(0, 0)),
                 new PressureReport(1, new UUID(0, 0), false, true),
                 new DrainShard(1, random.nextBoolean()),
+                new StartMigration(2),
+                new DescribeLocalRows(position, 1, 0, 0, false),
+                new DropLocalRows(),
+                new AbandonMigration(),
                 new MarkRead(1, new Selection.Rows("", STOCK, false)),
                 new MarkRead(1, new Selection.Accounts(List.of(name), Selection.Accounts.Scope.ONLY_KEYS)),
                 new HeaderReport(position, 1, ZERO_HASH, ZERO_HASH),

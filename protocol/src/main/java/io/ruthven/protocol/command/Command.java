@@ -6,6 +6,7 @@ import io.ruthven.protocol.ByteWriter;
 /** A request that takes one log position. Its encoding is a varint length, a type byte and the body. */
 public sealed interface Command
         permits Booking,
+                MigrationCommand,
                 Group,
                 PutInstrument,
                 PutAccount,

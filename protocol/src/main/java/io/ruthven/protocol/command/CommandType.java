@@ -75,6 +75,10 @@ public enum CommandType {
     JOIN_COPIES(89, Category.SHARD, 4),
     PRESSURE_REPORT(90, Category.SHARD, 4),
     DRAIN_SHARD(91, Category.ADMINISTRATION, 4),
+    START_MIGRATION(156, Category.ADMINISTRATION, 4),
+    DESCRIBE_LOCAL_ROWS(157, Category.INTERNAL, 4),
+    DROP_LOCAL_ROWS(158, Category.ADMINISTRATION, 4),
+    ABANDON_MIGRATION(159, Category.ADMINISTRATION, 4),
     MARK_READ(98, Category.READ, 4),
     MARK_LOOKUP(99, Category.READ, 4);
 
@@ -140,6 +144,8 @@ public enum CommandType {
         return this == CHECKPOINT
                 || this == CHECKPOINT_SLICES
                 || this == PIN_END_OF_DAY
+                || this == START_MIGRATION
+                || this == DROP_LOCAL_ROWS
                 || this == DELETE_HISTORY
                 || this == DELETE_UNUSED_HISTORY;
     }
@@ -166,6 +172,7 @@ public enum CommandType {
                     PRESSURE_REPORT,
                     DRAIN_SHARD -> false;
             case MARK_READ, MARK_LOOKUP -> false;
+            case START_MIGRATION, DESCRIBE_LOCAL_ROWS, DROP_LOCAL_ROWS, ABANDON_MIGRATION -> false;
             case WATCH_ROWS, ROW_VALUES, RELEASE_ROWS, RESUME_CLIENT, ROW_REPORT -> false;
             case STAGE_CHANGES, COMMIT_ACTION -> false;
             case GENESIS, RESET_LOG_TIME, CHECKPOINT, CHECKSUM_REPORT, RESEND -> false;
@@ -228,6 +235,10 @@ public enum CommandType {
             case FINISH_DATE -> FinishDate.decodeBody(reader);
             case RESET_LOG_TIME -> new ResetLogTime();
             case START_SHARDING -> StartSharding.decodeBody(reader);
+            case START_MIGRATION -> new StartMigration(StartSharding.decodeBody(reader));
+            case DESCRIBE_LOCAL_ROWS -> DescribeLocalRows.decodeBody(reader);
+            case DROP_LOCAL_ROWS -> new DropLocalRows();
+            case ABANDON_MIGRATION -> new AbandonMigration();
             case REGISTER_SHARD -> RegisterShard.decodeBody(reader);
             case MARK_READ, MARK_LOOKUP -> MarkRead.decodeBody(reader, this);
             case ASSIGN_COPY -> AssignCopy.decodeBody(reader);

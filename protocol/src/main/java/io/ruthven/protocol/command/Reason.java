@@ -80,7 +80,7 @@ public enum Reason {
             "a sharded cluster has no cut before its slice map, and takes no checksum report of a cut",
             UNSUPPORTED_VERSION),
     CUT_FORMAT_2_REQUIRED("a sharded cluster takes cuts only in format 2", UNSUPPORTED_VERSION),
-    NOT_SHARDED("the cluster has no shard servers; only a new cluster can have them", UNSUPPORTED_VERSION),
+    NOT_SHARDED("the cluster has no shard servers; 'shard migrate' moves its rows to some", UNSUPPORTED_VERSION),
     CLUSTER_NOT_EMPTY("sharding can start only before the first instrument and the first cut", CONTENTS_DIFFER),
     STALE_INCARNATION("the incarnation is not the one that this shard server registered last", FORBIDDEN),
     SLICE_NOT_ASSIGNED("the slice does not exist, or the shard server has no copy of it", FORBIDDEN),
@@ -96,6 +96,8 @@ public enum Reason {
     ATTRIBUTE_NAME_TAKEN("accounts and instruments cannot have attributes of the same name", CONTENTS_DIFFER),
     NO_SHARD_SERVER(
             "the names of accounts are on shard servers, and one of their slices has no serving copy", NO_QUORUM),
+    MIGRATION_NOT_READY("the shard servers do not hold a stable copy of the rows yet", NO_QUORUM),
+    ALREADY_SHARDED("the rows are on shard servers, and cannot move back to the voters", CONTENTS_DIFFER),
     ;
 
     private static final Reason[] VALUES = values();

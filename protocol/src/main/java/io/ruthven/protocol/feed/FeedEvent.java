@@ -21,6 +21,8 @@ public record FeedEvent(Command command, long[] bucketDigests) {
         return switch (type) {
             case MARK_LOOKUP,
                     START_SHARDING,
+                    DROP_LOCAL_ROWS,
+                    ABANDON_MIGRATION,
                     REGISTER_SHARD,
                     ASSIGN_COPY,
                     REMOVE_COPY,

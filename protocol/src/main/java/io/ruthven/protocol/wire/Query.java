@@ -308,6 +308,21 @@ public sealed interface Query {
         }
     }
 
+    /** The encoded {@link MigrationStatus}. */
+    record Migration() implements Query {
+        private static final int TYPE = 51;
+
+        @Override
+        public boolean isSupportedBy(int protocolVersion) {
+            return protocolVersion > 2;
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeByte(TYPE);
+        }
+    }
+
     /** The {@link io.ruthven.protocol.command.IdRecipe} of a source and trade date, or an empty answer. */
     record Recipe(int source, int epochDay) implements Query {
         private static final int TYPE = 28;
@@ -387,6 +402,7 @@ public sealed interface Query {
             case SliceDigests.TYPE ->
                 new SliceDigests(reader.readVarLong(), reader.readList(ByteReader::readUnsignedByte));
             case SliceMap.TYPE -> new SliceMap();
+            case Migration.TYPE -> new Migration();
             case Table.TYPE -> reader.readEnum(Table.values());
             case Fill.TYPE -> new Fill(reader.readBytes());
             case Lookup.TYPE -> new Lookup(ReferenceFilter.decode(reader));

@@ -105,6 +105,7 @@ public final class AccessRules {
     private static boolean isRelayedQuery(Query query) {
         return query instanceof Query.Empty
                 || query instanceof Query.SliceMap
+                || query instanceof Query.Migration
                 || query instanceof Query.Positions
                 || query instanceof Query.Lookup
                 || query instanceof Query.ReadPages;
@@ -114,6 +115,7 @@ public final class AccessRules {
     private static boolean isShardQuery(Query query) {
         return query instanceof Query.Empty
                 || query instanceof Query.SliceMap
+                || query instanceof Query.Migration
                 || query instanceof Query.SliceStatus
                 || query instanceof Query.SliceDigests
                 || query instanceof Query.Cuts;
@@ -129,6 +131,7 @@ public final class AccessRules {
         return query instanceof Query.Empty
                 || query instanceof Query.LiveMarks
                 || query instanceof Query.SliceMap
+                || query instanceof Query.Migration
                 || (query instanceof Query.Lookup lookup && lookup.filter().table() == Query.Table.INSTRUMENTS)
                 || query == Query.Table.INSTRUMENTS
                 || query == Query.Table.RETIRED_INSTRUMENTS
@@ -150,6 +153,7 @@ public final class AccessRules {
                 || query instanceof Query.Lookup
                 || query instanceof Query.Positions
                 || query instanceof Query.SliceMap
+                || query instanceof Query.Migration
                 || (query instanceof Query.ReadPages pages && !pages.key().hasRows())
                 || query == Query.Table.REFERENCE_POSITION
                 || query == Query.Table.INSTRUMENTS

@@ -2,6 +2,7 @@ package io.ruthven.state.catalog;
 
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.RegisterShard;
+import io.ruthven.protocol.wire.MigrationStatus;
 import io.ruthven.protocol.wire.RetainedSlices;
 import io.ruthven.protocol.wire.SliceStatus;
 import io.ruthven.protocol.wire.Watermark;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the query for a {@link SliceStatus}. */
 public final class SliceStatuses {
@@ -53,6 +55,13 @@ public final class SliceStatuses {
                         .filter(cut -> !cut.slices().isEmpty())
                         .limit(MAX_PAST_CUT_COUNT)
                         .toList());
+    }
+
+    public static MigrationStatus describeMigration(@Nullable ShardCatalog shards) {
+        return shards == null
+                ? MigrationStatus.UNSHARDED
+                : new MigrationStatus(
+                        MigrationStatus.Phase.SHARDED, 0, 0, shards.getMap().getSliceCount(), "");
     }
 
     public static RetainedSlices listRetainedSlices(ShardCatalog shards, LogState log) {

@@ -156,7 +156,7 @@ public final class QueryService {
                     ErrorCode.FAILED_PRECONDITION,
                     "the rows are on shard servers; reading them needs a client of release 0.4.0 or later, with the "
                             + "shard.K.address entries in its configuration");
-        } else if (query instanceof Query.SliceMap && !barriers.hasOwnGenesis()) {
+        } else if ((query instanceof Query.SliceMap || query instanceof Query.Migration) && !barriers.hasOwnGenesis()) {
             // The entry of the first Genesis decides whether the cluster is sharded, and replaces the map of a backup.
             responder.fail(ErrorCode.UNAVAILABLE, "the new cluster has not logged its slice map yet");
         } else if (query instanceof Query.SliceStatus request) {
@@ -180,6 +180,9 @@ public final class QueryService {
                     applier.getState().getRecentDigests().findDigests(request.position(), request.slices()),
                     (digest, output) -> output.writeLong(digest));
             responder.respond(CheckedAnswers.createAnswer(applier.getWatermark(), answer));
+        } else if (query instanceof Query.Migration) {
+            createValueSender(SliceStatuses.describeMigration(applier.getState().findShardCatalog())::encode)
+                    .accept(channel);
         } else if (query instanceof Query.SliceMap) {
             createValueSender(applier.getState().getSliceMap()::encode).accept(channel);
         } else if (query instanceof Query.Positions positions) {
