@@ -189,11 +189,13 @@ class Client:
             return self._bulk.send_request(url, None, verify_cut)
 
     def request_snapshot(
-        self, request_id: str | None, marks_version: str | None, slices: range
+        self, request_id: str | None, marks_version: str | None, slices: range | None
     ) -> tuple[SnapshotReceipt, datetime, str | None]:
         """Places a cut of format 2 for ``LiveBook.create_snapshot``. Returns its summaries, time and marks version."""
         body = {"request_id": request_id or str(uuid4()), "marks_version": marks_version or ""}
-        answer = self._request_json("/v1/snapshots", {}, {**body, "slices": str(_format_slices(slices))})
+        if slices is not None:
+            body["slices"] = str(_format_slices(slices))
+        answer = self._request_json("/v1/snapshots", {}, body)
         receipt = SnapshotReceipt.from_bytes(bytes.fromhex(answer["receipt"]))
         return receipt, datetime.fromisoformat(answer["time"]), answer["marks_version"] or None
 

@@ -33,6 +33,8 @@ class LiveBook:
         self._client = client
         self._cluster_id = cut.cluster_id
         self.slices, self._slice_count = cut.slices, cut.slice_count
+        # A book of all slices has more of them after a migration to shard servers.
+        self._requested_slices = None if len(cut.slices) == cut.slice_count else cut.slices
         self.position = 0
         self.reload(cut)
 
@@ -99,12 +101,12 @@ class LiveBook:
         Workers that use one ``request_id`` share the position. The rows are downloaded if the book is beyond it, if
         accounts or reference data have changed since the book's last cut, or, with a warning, if its rows differ.
         """
-        receipt, time, marks_version = self._client.request_snapshot(request_id, marks_version, self.slices)
+        receipt, time, marks_version = self._client.request_snapshot(request_id, marks_version, self._requested_slices)
         self._check_cluster_id(receipt.cluster_id)
         if self._matches_receipt(receipt):
             tables = [self._rows, *self._pending]
             return Snapshot(receipt, time, marks_version, self._cut, lambda: _sort_by_key(_sum_by_key(tables)))
-        cut = self._client.get_cut(receipt.position, slices=self.slices)
+        cut = self._client.get_cut(receipt.position, slices=self._requested_slices)
         rows = self._load_cut(cut) if cut.position >= self.position else _convert_cut(cut)
         return Snapshot(receipt, time, marks_version, cut, lambda: rows)
 
@@ -112,6 +114,7 @@ class LiveBook:
         if (
             self._tracker is None
             or receipt.position < self.position
+            or receipt.slice_count != self._slice_count
             or receipt.reference_hash != self._cut.reference_hash
         ):
             return False
@@ -132,6 +135,7 @@ class LiveBook:
             else None
         )
         self._cut, self._rows, self.position = cut, rows, cut.position
+        self.slices, self._slice_count = cut.slices, cut.slice_count
         self._pending: list[pa.Table] = []
         self._pending_row_count = self._summarized_batch_count = 0
         return rows
@@ -150,7 +154,8 @@ class LiveBook:
 
     def _check_cut(self, cut: Cut) -> None:
         self._check_cluster_id(cut.cluster_id)
-        if (cut.slices, cut.slice_count) != (self.slices, self._slice_count):
+        expected_count = self._slice_count if self._requested_slices else cut.slice_count
+        if (cut.slices, cut.slice_count) != (self._requested_slices or range(expected_count), expected_count):
             raise ValueError(f"the live book holds the slices of {self.slices}, but the cut those of {cut.slices}")
 
     def _merge_pending(self) -> None:

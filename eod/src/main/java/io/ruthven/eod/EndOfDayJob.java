@@ -171,10 +171,10 @@ public final class EndOfDayJob {
 
     /** An extract keeps format 1, which all of its readers know, unless that cannot hold the cut. */
     private Result submitPin(String marksVersion, boolean confirmed) {
-        boolean needsFormat2 = context.isSharded() || hasAttributes();
+        boolean needsFormat2 = context.getSliceCount() > 1 || hasAttributes();
         Result result =
                 submitPin(marksVersion, needsFormat2 ? CutRoot.FORMAT_VERSION : CreateCut.FORMAT_VERSION, confirmed);
-        return result.reason() == Reason.CUT_TOO_LARGE
+        return result.reason() == Reason.CUT_TOO_LARGE || result.reason() == Reason.CUT_FORMAT_2_REQUIRED
                 ? submitPin(marksVersion, CutRoot.FORMAT_VERSION, confirmed)
                 : result;
     }

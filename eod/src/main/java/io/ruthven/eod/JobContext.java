@@ -112,10 +112,6 @@ public record JobContext(
                 .isPresent();
     }
 
-    boolean isSharded() {
-        return !client.getConfig().getShards().isEmpty();
-    }
-
     String createRequestId() {
         RandomGenerator random = client.getPlatform().getRandom();
         return "eod-" + new UUID(random.nextLong(), random.nextLong());
@@ -157,7 +153,7 @@ public record JobContext(
     }
 
     int getSliceCount() {
-        return isSharded() ? awaiter.await(client.getSliceMap()).value().getSliceCount() : 1;
+        return awaiter.await(client.getSliceMap()).value().getSliceCount();
     }
 
     /** Rethrows {@code failure} unless the cluster answered with {@code expectedCode}. */

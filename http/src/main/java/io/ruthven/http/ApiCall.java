@@ -6,8 +6,10 @@ import io.ruthven.client.read.NamedRow;
 import io.ruthven.client.read.ReadStream;
 import io.ruthven.csv.json.JsonFields;
 import io.ruthven.http.transport.Exchange;
+import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.handshake.Purpose;
+import io.ruthven.protocol.slice.SliceMap;
 import io.ruthven.protocol.wire.ClientSequence;
 import io.ruthven.protocol.wire.ClusterDirectory;
 import io.ruthven.protocol.wire.ErrorCode;
@@ -157,13 +159,17 @@ final class ApiCall implements AutoCloseable {
     /** Always obtains a read index: requests share no history, and curl must see its own writes too. */
     Response.Answer runQuery(Query query) {
         Request read = new Request.Read(new ReadBarrier(getWatermark(), true), query);
-        Response.Answer answer = relay.isSharded() && ClusterReader.isShardQuery(query)
-                ? relayQuery(
-                        query,
-                        client -> client.getPositionReads()
-                                .runQuery(query)
-                                .thenApply(relayed -> new Response.Answer(relayed.watermark(), true, relayed.bytes())))
-                : openSession(Purpose.SESSION).call(read, Response.Answer.class);
+        Supplier<Response.Answer> local = () -> openSession(Purpose.SESSION).call(read, Response.Answer.class);
+        Response.Answer answer = ClusterReader.isShardQuery(query)
+                ? routeRead(
+                        local,
+                        () -> relayQuery(
+                                query,
+                                client -> client.getPositionReads()
+                                        .runQuery(query)
+                                        .thenApply(relayed ->
+                                                new Response.Answer(relayed.watermark(), true, relayed.bytes()))))
+                : local.get();
         reservation.reserveMemory(MEMORY_PER_ANSWER_BYTE * answer.fragment().length);
         return answer;
     }
@@ -176,9 +182,27 @@ final class ApiCall implements AutoCloseable {
 
     /** Has the guarantees of {@link #runQuery}. */
     ReadStream<NamedRow> openRows(Query.Rows filter) {
-        return relay.isSharded()
-                ? relayQuery(filter, client -> client.openPositions(filter, 0))
-                : LocalPages.openRows(this, filter);
+        return routeRead(
+                () -> LocalPages.openRows(this, filter),
+                () -> relayQuery(filter, client -> client.openPositions(filter, 0)));
+    }
+
+    /** The log, and not the configuration, decides where the rows are. This replica refuses the read once it has none. */
+    private <T> T routeRead(Supplier<T> local, Supplier<T> relayed) {
+        if (!relay.isSharded()) {
+            try {
+                return local.get();
+            } catch (ApiException e) {
+                if (!e.hasCode(ErrorCode.FAILED_PRECONDITION)
+                        || !SliceMap.decode(new ByteReader(
+                                        runQuery(new Query.SliceMap()).fragment()))
+                                .isSharded()) {
+                    throw e;
+                }
+                relay.setSharded();
+            }
+        }
+        return relayed.get();
     }
 
     /** Runs {@code operation} if the principal may send {@code query}, at or after this replica's read index. */

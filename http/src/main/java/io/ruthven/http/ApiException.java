@@ -34,6 +34,10 @@ final class ApiException extends RuntimeException {
         return status;
     }
 
+    boolean hasCode(ErrorCode expected) {
+        return code.equals(expected.getLabel());
+    }
+
     Body toBody() {
         return new Body(code, ErrorText.omitClassNames(String.valueOf(getMessage())));
     }

@@ -21,13 +21,23 @@ final class ClusterRelay implements AutoCloseable {
     private final ClusterConfig config;
     private @Nullable RuthvenClient client;
     private boolean isClosed;
+    private volatile boolean isSharded;
 
     ClusterRelay(ClusterConfig config) {
         this.config = config;
     }
 
+    /** Returns whether a request has found the rows on shard servers. A migration never moves them back. */
     boolean isSharded() {
+        return isSharded;
+    }
+
+    boolean hasShardServers() {
         return !config.getShards().isEmpty();
+    }
+
+    void setSharded() {
+        isSharded = true;
     }
 
     /** Starts {@code operation} on a client that has seen {@code watermark}, which this replica has applied. */

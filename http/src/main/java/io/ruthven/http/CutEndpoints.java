@@ -120,7 +120,7 @@ final class CutEndpoints {
         }
         boolean isFormat2 = switch (body.findText("cut_format").orElse("")) {
             case "" ->
-                call.getRelay().isSharded()
+                call.getRelay().hasShardServers()
                         || Feature.CUT_FORMAT_2.isActiveIn(call.getStatus().stateMachineVersion());
             case "1" -> false;
             case "2" -> true;
@@ -229,7 +229,7 @@ final class CutEndpoints {
             byte[] bytes = fetchBytes(call, new Request.GetCutManifest(position));
             return CutManifest.decode(bytes, 0, bytes.length);
         } catch (ApiException e) {
-            if (e.toBody().error().equals(ErrorCode.FAILED_PRECONDITION.getLabel())) {
+            if (e.hasCode(ErrorCode.FAILED_PRECONDITION)) {
                 return null;
             }
             throw e;

@@ -81,14 +81,18 @@ public final class BookFollower {
         this.events = events;
         int sliceCount = client.getSliceMap().join().value().getSliceCount();
         CutHeader header;
+        int loadedCount;
         try (Cut cut = createCut(client, new SliceRange(0, Math.min(sliceCount, SLICES_PER_DOWNLOAD) - 1))) {
             header = cut.getHeader();
             book = new Book(cut.decodeAttributeNames(), cut.decodeInstrumentEntries());
             book.loadSlices(cut);
+            // A migration to shard servers may have finished since the map was read.
+            sliceCount = cut.getSliceCount();
+            loadedCount = cut.getSlices().getCount();
         }
         position = header.position();
-        for (int first = SLICES_PER_DOWNLOAD; first < sliceCount; first += SLICES_PER_DOWNLOAD) {
-            SliceRange slices = new SliceRange(first, first + SLICES_PER_DOWNLOAD - 1);
+        for (int first = loadedCount; first < sliceCount; first += SLICES_PER_DOWNLOAD) {
+            SliceRange slices = new SliceRange(first, Math.min(sliceCount, first + SLICES_PER_DOWNLOAD) - 1);
             try (Cut cut = client.getCutClient().getCut(position, slices).join()) {
                 book.loadSlices(cut);
             }

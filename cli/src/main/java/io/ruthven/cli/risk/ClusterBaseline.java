@@ -4,8 +4,11 @@ import io.ruthven.cli.framework.ErrorReporter;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.cut.CutClient;
 import io.ruthven.protocol.cut.Cut;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.risk.scenario.MissingDataException;
 import io.ruthven.risk.scenario.SplitHistory;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
@@ -52,12 +55,12 @@ final class ClusterBaseline {
         if (coversAllSlices || cut.hasAllSlices()) {
             return cuts.getCut(position).join();
         }
-        Cut endOfDayCut = cuts.getCut(position, cut.getSlices()).join();
-        if (endOfDayCut.getSliceCount() != cut.getSliceCount()) {
-            endOfDayCut.close();
-            throw new MissingDataException("the end-of-day cut " + position + " has " + endOfDayCut.getSliceCount()
-                    + " slices, but cut " + cut.getPosition() + " has " + cut.getSliceCount());
-        }
-        return endOfDayCut;
+        // An end of day before a migration has one slice. Baselines are summed by account, so the others do no harm.
+        return cuts.getCut(position, cut.getSlices())
+                .exceptionallyCompose(
+                        failure -> RequestFailedException.fromCause(failure).getCode() == ErrorCode.NOT_FOUND
+                                ? cuts.getCut(position)
+                                : CompletableFuture.failedFuture(failure))
+                .join();
     }
 }

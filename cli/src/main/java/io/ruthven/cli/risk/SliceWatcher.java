@@ -60,6 +60,9 @@ final class SliceWatcher implements AutoCloseable {
     private final EarlyEvaluation evaluation;
     private final ClusterBaseline baselines;
 
+    /** That of the first cut, or 0. */
+    private int sliceCount;
+
     /** Takes ownership of {@code cuts}, which are of {@code slices}. */
     SliceWatcher(
             RuthvenClient client,
@@ -81,10 +84,8 @@ final class SliceWatcher implements AutoCloseable {
     SliceRun runReport(Instant startTime) {
         long startNs = System.nanoTime();
         RiskRun ownRun;
-        int sliceCount;
         try (PendingCut pending = cuts.requestSharedCut(startTime)) {
             ownRun = writeSlices(pending, startTime, startNs);
-            sliceCount = pending.cut().join().getSliceCount();
         } catch (IOException | RuntimeException e) {
             String error = "slices " + slices + ": " + ErrorReporter.describeFailure(e);
             return new SliceRun(slices, directory.recordFailure(startTime, startNs, error), null);
@@ -114,6 +115,11 @@ final class SliceWatcher implements AutoCloseable {
                 splits,
                 (rows, sources, history) -> calculator.computeSlices(rows, "", sources, history, false));
         Cut cut = pending.cut().join();
+        if (sliceCount != 0 && sliceCount != cut.getSliceCount()) {
+            throw new IOException("the cluster has migrated to the slices " + SliceRange.ofAll(cut.getSliceCount())
+                    + "; restart the workers with --slices that cover them");
+        }
+        sliceCount = cut.getSliceCount();
         RiskReport report = early.report().withCut(cut.getChecksum(), cut.decodeSources());
         EndOfDayBaseline baseline = baselines.fetchBaseline(cut, report.currency(), report.splits());
         // The vectors come last, so that a combined report implies the files of all accounts.

@@ -44,7 +44,10 @@ final class FeedBook extends LiveBook {
     private final Listener listener;
     private final CutLister cutLister;
     private final int sliceCount;
-    private final SliceRange slices;
+
+    /** Null for all. Such a book follows a migration to shard servers, so its tables may have more than {@link #sliceCount}. */
+    private final @Nullable SliceRange slices;
+
     private final RecentViews views;
     private final ViewVerifier verifier;
     private final AtomicLong verifiedPosition = new AtomicLong();
@@ -77,7 +80,7 @@ final class FeedBook extends LiveBook {
         this.listener = listener;
         cutLister = new CutLister(client, awaiter);
         sliceCount = cut.getSliceCount();
-        slices = cut.getSlices();
+        slices = cut.hasAllSlices() ? null : cut.getSlices();
         views = new RecentViews(client.getLoop());
         verifier = new ViewVerifier(client, slices, views, new ViewVerifier.Observer() {
             @Override
@@ -88,6 +91,11 @@ final class FeedBook extends LiveBook {
             @Override
             public void onMissed(long cutPosition, long rowCount) {
                 executor.execute(() -> reloadIfFarBehind(cutPosition, rowCount));
+            }
+
+            @Override
+            public void onSliceCountChanged(int count) {
+                executor.execute(() -> reloadWithSliceCount(count));
             }
         });
     }
@@ -134,7 +142,7 @@ final class FeedBook extends LiveBook {
 
     @Override
     public void reload(Cut cut) {
-        requireSlices(cut, sliceCount, slices);
+        requireOwnSlices(cut);
         if (cut.getFormatVersion() != CutRoot.FORMAT_VERSION) {
             throw new IllegalArgumentException(
                     "the live book has format 2, but cut " + cut.getPosition() + " has format 1");
@@ -147,6 +155,11 @@ final class FeedBook extends LiveBook {
     @Override
     public void close() {
         stopFollowing(new RequestFailedException(ErrorCode.FAILED_PRECONDITION, "the live book is closed"));
+    }
+
+    private void requireOwnSlices(Cut cut) {
+        int expectedCount = slices == null ? cut.getSliceCount() : sliceCount;
+        requireSlices(cut, expectedCount, slices == null ? SliceRange.ofAll(expectedCount) : slices);
     }
 
     private void requireRunning() {
@@ -175,9 +188,13 @@ final class FeedBook extends LiveBook {
 
     private void discardTables() {
         generation++;
-        feedNumber++;
         tables = null;
         views.removeViews();
+        closeFeed();
+    }
+
+    private void closeFeed() {
+        feedNumber++;
         if (feed != null) {
             feed.close();
             feed = null;
@@ -196,10 +213,10 @@ final class FeedBook extends LiveBook {
     }
 
     private synchronized void subscribeToFeed(long replacedNumber) {
-        if (replacedNumber == feedNumber && !client.isClosed()) {
+        if (replacedNumber == feedNumber && tables != null && !client.isClosed()) {
             long number = ++feedNumber;
             feed = new PageQueue(executor, page -> onPage(number, page), cause -> onFeedFailure(number, cause));
-            feed.subscribe(client, new Watermark(position, term), sliceCount, slices);
+            feed.subscribe(client, new Watermark(position, term), tables.getSliceCount(), tables.getSlices());
         }
     }
 
@@ -259,7 +276,7 @@ final class FeedBook extends LiveBook {
         long cutPosition = page.position();
         return new BookView(
                 new Watermark(cutPosition, page.term()),
-                slices,
+                source.getSlices(),
                 source.takeSnapshots(),
                 description -> executor.execute(() -> onDivergence(viewGeneration, cutPosition, true, description)));
     }
@@ -315,6 +332,14 @@ final class FeedBook extends LiveBook {
         }
     }
 
+    /** The book stays readable. It stops at its position, so that it is not beyond the new cut. */
+    private synchronized void reloadWithSliceCount(int count) {
+        if (tables != null && tables.getSliceCount() < count) {
+            closeFeed();
+            startReload(0);
+        }
+    }
+
     /** Reloads from the cut at {@code cutPosition}, or from a new one if that is 0, and retries until the book has a feed. */
     private void startReload(long cutPosition) {
         if (isReloading || failure != null || client.isClosed()) {
@@ -322,21 +347,23 @@ final class FeedBook extends LiveBook {
         }
         isReloading = true;
         CutClient cuts = client.getCutClient();
-        CompletableFuture<Cut> download = cutPosition == 0
-                ? cuts.createCut(
+        CompletableFuture<Long> placed = cutPosition == 0
+                ? cuts.placeCut(new CreateCut(
                         "live-book-"
                                 + Long.toHexString(
                                         client.getPlatform().getRandom().nextLong()),
                         "",
-                        slices)
-                : cuts.getPieceClient().downloadSlices(cutPosition, slices);
+                        CutRoot.FORMAT_VERSION))
+                : CompletableFuture.completedFuture(cutPosition);
+        CompletableFuture<Cut> download =
+                placed.thenCompose(at -> cuts.getPieceClient().downloadSlices(at, slices));
         var unused = download.thenAcceptAsync(this::reloadAndClose, executor)
                 .whenCompleteAsync((done, cause) -> finishReload(cause), executor);
     }
 
     private void reloadAndClose(Cut cut) {
         try (cut) {
-            requireSlices(cut, sliceCount, slices);
+            requireOwnSlices(cut);
             replaceTables(cut.getPosition(), new SliceTables(cut));
         }
     }

@@ -22,7 +22,8 @@ import java.util.function.Consumer;
  * RequestFailedException}. Thread-safe.
  *
  * <p>A book keeps the format of its first cut. With format 2 it follows the feed and offers snapshots. With format 1 it
- * follows the change stream, which every state machine version has.
+ * follows the change stream, which every state machine version has. Both continue through a migration to shard servers.
+ * A book of format 2 then reloads once, after its next cut or snapshot. One of format 1 can take no further cut.
  */
 public abstract sealed class LiveBook implements AutoCloseable permits FeedBook, StreamBook {
     /** Runs on the book's executor while the book is locked, so a read shows the position that it is told. */

@@ -60,6 +60,14 @@ final class SliceTables {
         }
     }
 
+    int getSliceCount() {
+        return sliceCount;
+    }
+
+    SliceRange getSlices() {
+        return slices;
+    }
+
     private static Slice loadSlice(Cut cut, int slice, PagePool pool, IntUnaryOperator scalesById) {
         Slice table = new Slice(pool);
         for (AccountEntry entry : cut.decodeSliceAccounts(slice)) {

@@ -200,7 +200,7 @@ final class StreamBook extends LiveBook {
                             "",
                             CreateCut.FORMAT_VERSION)
                     .thenAcceptAsync(this::reloadAndClose, executor)
-                    .whenComplete((result, reloadFailure) -> scheduleRetry(source));
+                    .whenComplete((result, reloadFailure) -> finishReload(source, reloadFailure));
         } else if (error.getCode().isRetryable()) {
             scheduleRetry(source);
         } else {
@@ -211,6 +211,24 @@ final class StreamBook extends LiveBook {
     private void reloadAndClose(Cut cut) {
         try (cut) {
             replaceRows(cut, new RowTable(cut));
+        }
+    }
+
+    /** After a migration to shard servers, the cluster refuses every cut of format 1. */
+    private void finishReload(ChangeStream source, @Nullable Throwable cause) {
+        scheduleRetry(source);
+        if (cause != null) {
+            var unused = client.getSliceMap()
+                    .thenAcceptAsync(
+                            map -> {
+                                if (map.value().isSharded()) {
+                                    stopFollowing(new RequestFailedException(
+                                            ErrorCode.FAILED_PRECONDITION,
+                                            "the live book must reload, but has format 1, and the cluster has migrated"
+                                                    + " to shard servers; start a book from a new cut"));
+                                }
+                            },
+                            executor);
         }
     }
 

@@ -109,7 +109,7 @@ public final class CutClient implements AutoCloseable {
      * @param marksVersion empty for the live version, which has the latest as-of time, if there is any
      */
     public CompletableFuture<Cut> createCut(String requestId, String marksVersion) {
-        return requestCut(new CreateCut(requestId, marksVersion, CutRoot.FORMAT_VERSION), null, !hasShards());
+        return requestCut(new CreateCut(requestId, marksVersion, CutRoot.FORMAT_VERSION), null, true);
     }
 
     /** Does the same in format 1 or 2. A sharded cluster refuses format 1. */
@@ -156,7 +156,7 @@ public final class CutClient implements AutoCloseable {
     /** Places a cut in the log without downloading it, and returns its position. */
     public CompletableFuture<Long> placeCut(String requestId, String marksVersion) {
         CreateCut command = new CreateCut(requestId, marksVersion, CutRoot.FORMAT_VERSION);
-        return submitCommand(requestId, command, hasShards() ? null : new CreateCut(requestId, marksVersion))
+        return submitCommand(requestId, command, new CreateCut(requestId, marksVersion))
                 .thenApply(placed -> placed.result().position());
     }
 
@@ -231,7 +231,7 @@ public final class CutClient implements AutoCloseable {
         return downloadAnyFormat(position, null);
     }
 
-    /** Downloads only {@code slices} of a retained cut. A cut of format 1 has one slice. */
+    /** Downloads only {@code slices} of a retained cut. A cut of format 1, or from before a migration, has one slice. */
     public CompletableFuture<Cut> getCut(long position, SliceRange slices) {
         return downloadAnyFormat(position, slices);
     }
@@ -249,10 +249,6 @@ public final class CutClient implements AutoCloseable {
         streams.close();
     }
 
-    private boolean hasShards() {
-        return !client.getConfig().getShards().isEmpty();
-    }
-
     private CompletableFuture<Cut> downloadManifestCut(long position, boolean isNew, KnownParts knownParts) {
         CutDownload download =
                 new CutDownload(position, scheduler.orderReplicas(position), pool, scheduler.getTimeoutNs());
@@ -268,16 +264,16 @@ public final class CutClient implements AutoCloseable {
     /** Tries the default format first. A replica refuses the format that the position does not have. */
     private CompletableFuture<Cut> downloadAnyFormat(long position, @Nullable SliceRange slices) {
         return pieces.resolveSliceMap(slices).thenCompose(map -> {
-            Supplier<CompletableFuture<Cut>> format1 = () -> downloadManifestCut(position, false, KnownParts.NONE);
+            Supplier<CompletableFuture<Cut>> format1 = () -> {
+                PieceClient.requireSlices(position, 1, slices);
+                return downloadManifestCut(position, false, KnownParts.NONE);
+            };
             Supplier<CompletableFuture<Cut>> format2 =
                     () -> pieces.downloadCut(position, false, map, slices, progressListener);
-            if (map.getSliceCount() > 1 && slices != null) {
-                return format2.get();
-            }
-            return (hasShards() ? format2 : format1)
+            return (map.isSharded() ? format2 : format1)
                     .get()
                     .exceptionallyCompose(failure -> hasOtherFormat(failure)
-                            ? (hasShards() ? format1 : format2).get()
+                            ? (map.isSharded() ? format1 : format2).get()
                             : CompletableFuture.failedFuture(failure));
         });
     }

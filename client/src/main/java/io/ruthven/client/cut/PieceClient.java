@@ -19,10 +19,14 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Internal: downloads cuts of format 2, and the parts of one that a live book lacks. Thread-safe. */
+/**
+ * Internal: downloads cuts of format 2, and the parts of one that a live book lacks. A download starts with the last known
+ * slice map, but the cut's root decides: the voters serve a cut from before a migration, which has one slice. Thread-safe.
+ */
 public final class PieceClient {
     private static final long REFRESH_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
@@ -48,15 +52,19 @@ public final class PieceClient {
         cache = new PartCache(pool);
     }
 
-    /** Downloads {@code slices} of a recent cut. */
-    public CompletableFuture<Cut> downloadSlices(long position, SliceRange slices) {
+    /** Downloads {@code slices} of a recent cut, or all if that is null. */
+    public CompletableFuture<Cut> downloadSlices(long position, @Nullable SliceRange slices) {
         return resolveSliceMap(slices).thenCompose(map -> downloadCut(position, true, map, slices, progress -> {}));
     }
 
     /** Downloads the confirmed root of a recent cut, and the pieces with {@code pieceIndexes}. */
     public CompletableFuture<VerifiedPieces> downloadPieces(long position, List<Integer> pieceIndexes) {
         return resolveSliceMap(null)
-                .thenCompose(map -> startDownload(position, true, map, pieceIndexes, null, progress -> {}));
+                .thenCompose(assumed -> runWithMapOfCut(
+                        position,
+                        assumed,
+                        null,
+                        map -> startDownload(position, true, map, pieceIndexes, null, progress -> {})));
     }
 
     /** Yields the reference piece of a recent cut, given its hash. It sends no request if the last download had it. */
@@ -77,22 +85,27 @@ public final class PieceClient {
      */
     public CompletableFuture<AgreedSummary> pollSummary(
             long position, @Nullable SliceRange requested, CompletableFuture<CutRoot> root) {
-        return resolveSliceMap(requested).thenCompose(map -> {
-            SliceRange slices = requested == null ? SliceRange.ofAll(map.getSliceCount()) : requested;
-            SummaryPoll poll = new SummaryPoll(
-                    new Request.GetCutSummary(position, map.getSliceCount(), slices),
-                    map,
-                    client.getConfig().getReplicaIds(),
-                    scheduler.getTimeoutNs(),
-                    () -> sliceMap = null);
-            List<CutDownload.Replica> servers = new ArrayList<>(scheduler.orderReplicas(position));
-            streams.getServers().stream()
-                    .filter(server -> IntStream.rangeClosed(slices.first(), slices.last())
-                            .anyMatch(slice -> map.getShardIds(slice).contains(server.id())))
-                    .forEach(servers::add);
-            scheduler.startDownload(poll, () -> poll.start(servers, root, clock.getMonotonicNs()));
-            return poll.getResult();
-        });
+        return resolveSliceMap(requested)
+                .thenCompose(assumed -> runWithMapOfCut(
+                        position, assumed, requested, map -> startPoll(position, map, requested, root)));
+    }
+
+    private CompletableFuture<AgreedSummary> startPoll(
+            long position, SliceMap map, @Nullable SliceRange requested, CompletableFuture<CutRoot> root) {
+        SliceRange slices = requested == null ? SliceRange.ofAll(map.getSliceCount()) : requested;
+        SummaryPoll poll = new SummaryPoll(
+                new Request.GetCutSummary(position, map.getSliceCount(), slices),
+                map,
+                client.getConfig().getReplicaIds(),
+                scheduler.getTimeoutNs(),
+                () -> sliceMap = null);
+        List<CutDownload.Replica> servers = new ArrayList<>(scheduler.orderReplicas(position));
+        streams.getServers().stream()
+                .filter(server -> IntStream.rangeClosed(slices.first(), slices.last())
+                        .anyMatch(slice -> map.getShardIds(slice).contains(server.id())))
+                .forEach(servers::add);
+        scheduler.startDownload(poll, () -> poll.start(servers, root, clock.getMonotonicNs()));
+        return poll.getResult();
     }
 
     void forgetSlices(SliceRange slices) {
@@ -103,9 +116,9 @@ public final class PieceClient {
     /** Yields the slice map, once {@code slices} are known to exist in it. */
     CompletableFuture<SliceMap> resolveSliceMap(@Nullable SliceRange slices) {
         SliceMap known = client.getConfig().getShards().isEmpty() ? SliceMap.UNSHARDED : sliceMap;
-        CompletableFuture<SliceMap> lookup = known != null
+        CompletableFuture<SliceMap> lookup = known != null && (slices == null || slices.last() < known.getSliceCount())
                 ? CompletableFuture.completedFuture(known)
-                : client.getSliceMap().thenApply(answer -> keepSliceMap(answer.value()));
+                : readSliceMap();
         return lookup.thenApply(map -> {
             if (slices != null && slices.last() >= map.getSliceCount()) {
                 throw new RequestFailedException(
@@ -124,29 +137,59 @@ public final class PieceClient {
             SliceMap map,
             @Nullable SliceRange slices,
             Consumer<DownloadProgress> progressListener) {
-        SliceRange range = slices == null ? SliceRange.ofAll(map.getSliceCount()) : slices;
-        List<Integer> pieceIndexes = CutRoot.listPieceIndexes(range);
-        return CompletableFuture.completedFuture(map)
-                .thenCompose(cached -> startDownload(position, isNew, cached, pieceIndexes, null, progressListener))
-                .exceptionallyCompose(failure -> {
-                    if (RequestFailedException.fromCause(failure).getCode() != ErrorCode.NOT_ASSIGNED) {
-                        return CompletableFuture.failedFuture(failure);
-                    }
-                    sliceMap = null;
-                    return resolveSliceMap(slices)
-                            .thenCompose(current ->
-                                    startDownload(position, isNew, current, pieceIndexes, null, progressListener));
-                })
-                .thenApply(pieces -> pieces.assembleCut(range, cache.getPool()));
+        Function<SliceMap, CompletableFuture<Cut>> download = planned -> {
+            SliceRange range = slices == null ? SliceRange.ofAll(planned.getSliceCount()) : slices;
+            return startDownload(position, isNew, planned, CutRoot.listPieceIndexes(range), null, progressListener)
+                    .thenApply(pieces -> pieces.assembleCut(range, cache.getPool()));
+        };
+        return runWithMapOfCut(position, map, slices, download).exceptionallyCompose(failure -> {
+            if (RequestFailedException.fromCause(failure).getCode() != ErrorCode.NOT_ASSIGNED) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            return readSliceMap().thenCompose(current -> runWithMapOfCut(position, current, slices, download));
+        });
+    }
+
+    /** Throws unless a cut of {@code sliceCount} slices has {@code slices}. */
+    static void requireSlices(long position, int sliceCount, @Nullable SliceRange slices) {
+        if (slices != null && slices.last() >= sliceCount) {
+            throw new CutFailedException(
+                    position,
+                    ErrorCode.NOT_FOUND,
+                    "slices " + slices + " do not exist; cut " + position + " has slices "
+                            + SliceRange.ofAll(sliceCount));
+        }
+    }
+
+    /** Runs {@code operation} with {@code assumed}, and again with the right map if the cut has another slice count. */
+    private <T> CompletableFuture<T> runWithMapOfCut(
+            long position,
+            SliceMap assumed,
+            @Nullable SliceRange slices,
+            Function<SliceMap, CompletableFuture<T>> operation) {
+        return CompletableFuture.completedFuture(assumed).thenCompose(operation).exceptionallyCompose(failure -> {
+            if (!(RequestFailedException.fromCause(failure) instanceof SliceCountException mismatch)) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            requireSlices(position, mismatch.getSliceCount(), slices);
+            return (mismatch.getSliceCount() == 1
+                            ? CompletableFuture.completedFuture(SliceMap.UNSHARDED)
+                            : readSliceMap())
+                    .thenCompose(operation);
+        });
     }
 
     /** Reads the map again, unless that has been done recently. */
     private synchronized CompletableFuture<SliceMap> refreshSliceMap() {
         if (refresh == null || clock.getMonotonicNs() - refreshStartNs >= REFRESH_INTERVAL_NS) {
             refreshStartNs = clock.getMonotonicNs();
-            refresh = client.getSliceMap().thenApply(answer -> keepSliceMap(answer.value()));
+            refresh = readSliceMap();
         }
         return refresh;
+    }
+
+    private CompletableFuture<SliceMap> readSliceMap() {
+        return client.getSliceMap().thenApply(answer -> keepSliceMap(answer.value()));
     }
 
     private SliceMap keepSliceMap(SliceMap map) {

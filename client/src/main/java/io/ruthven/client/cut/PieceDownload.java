@@ -212,12 +212,16 @@ final class PieceDownload implements Download {
         try {
             Response.Data data = requireData(response);
             received = CutRoot.fromChecksummedBytes(data.array(), data.offset(), data.length());
-            if (received.position() != plan.position || received.slices().size() != plan.sliceCount) {
-                throw new MalformedDataException("the root is that of cut " + received.position() + " with "
-                        + received.slices().size() + " slices, expected " + plan.sliceCount);
+            if (received.position() != plan.position) {
+                throw new MalformedDataException(
+                        "the root is that of cut " + received.position() + ", expected " + plan.position);
             }
         } catch (MalformedDataException e) {
             onRootFailure(serverId, toFailure(serverId, response, e));
+            return;
+        }
+        if (received.slices().size() != plan.sliceCount) {
+            result.completeExceptionally(new SliceCountException(received, plan.sliceCount));
             return;
         }
         root = received;

@@ -113,8 +113,10 @@ final class SummaryPoll implements Download {
     }
 
     private synchronized void onRoot(@Nullable CutRoot confirmed, @Nullable Throwable failure) {
-        if (failure != null) {
+        if (confirmed == null) {
             result.completeExceptionally(failure);
+        } else if (confirmed.slices().size() != request.sliceCount()) {
+            result.completeExceptionally(new SliceCountException(confirmed, request.sliceCount()));
         } else {
             root = confirmed;
             checkAgreement();

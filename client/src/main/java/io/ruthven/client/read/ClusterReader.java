@@ -50,28 +50,18 @@ public final class ClusterReader {
         if (!isShardQuery(query)) {
             return context.replicas().startQuery(query, minPosition);
         }
-        if (!context.hasShards()) {
-            return retryIfSharded(
-                    context.replicas().startQuery(query, minPosition), () -> startQuery(query, minPosition));
-        }
-        boolean needsReadIndex = query instanceof Query.Positions && !hasReadIndex;
-        return copyMap.loadMap(needsReadIndex).thenCompose(isSharded -> {
-            hasReadIndex |= needsReadIndex;
-            return isSharded
-                    ? runAtPosition(minPosition, () -> startShardQuery(query))
-                    : context.replicas().startQuery(query, minPosition);
-        });
+        return routeRead(
+                query instanceof Query.Positions && !hasReadIndex,
+                () -> context.replicas().startQuery(query, minPosition),
+                () -> runAtPosition(minPosition, () -> startShardQuery(query)));
     }
 
     /** Opens a read that includes every command that was acknowledged before this call. */
     public CompletableFuture<PagedRead> openRead(Selection selection, long minPosition) {
-        if (!context.hasShards()) {
-            return retryIfSharded(openOnReplica(selection, minPosition), () -> openRead(selection, minPosition));
-        }
-        return copyMap.loadMap(false)
-                .thenCompose(isSharded -> isSharded
-                        ? runAtPosition(minPosition, () -> openOnShards(selection))
-                        : openOnReplica(selection, minPosition));
+        return routeRead(
+                false,
+                () -> openOnReplica(selection, minPosition),
+                () -> runAtPosition(minPosition, () -> openOnShards(selection)));
     }
 
     public void close() {
@@ -98,7 +88,25 @@ public final class ClusterReader {
                         : readAccount((Query.Positions) query));
     }
 
-    /** A client whose configuration lists no shard servers learns them from the replica that refuses its first read. */
+    /** A replica's refusal tells of a migration, or of shard servers that the configuration lacks. */
+    private <T> CompletableFuture<T> routeRead(
+            boolean needsReadIndex, Supplier<CompletableFuture<T>> onReplica, Supplier<CompletableFuture<T>> onShards) {
+        Supplier<CompletableFuture<T>> tryReplica = () -> retryIfSharded(
+                onReplica.get(),
+                () -> loadMap(true).thenCompose(isSharded -> (isSharded ? onShards : onReplica).get()));
+        return context.hasShards()
+                ? loadMap(needsReadIndex).thenCompose(isSharded -> (isSharded ? onShards : tryReplica).get())
+                : tryReplica.get();
+    }
+
+    /** Completes with whether the cluster is sharded. */
+    private CompletableFuture<Boolean> loadMap(boolean needsReadIndex) {
+        return copyMap.loadMap(needsReadIndex).thenApply(isSharded -> {
+            hasReadIndex |= needsReadIndex;
+            return isSharded;
+        });
+    }
+
     private <T> CompletableFuture<T> retryIfSharded(CompletableFuture<T> read, Supplier<CompletableFuture<T>> retry) {
         return read.exceptionallyCompose(
                 error -> RequestFailedException.fromCause(error).getCode() == ErrorCode.FAILED_PRECONDITION

@@ -42,6 +42,10 @@ public final class BookView {
         return watermark;
     }
 
+    SliceRange getSlices() {
+        return slices;
+    }
+
     SliceSnapshot getSlice(int slice) {
         return snapshots.get(slice - slices.first());
     }

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Internal: turns the views of one book into verified snapshots and cuts. It downloads the slices if there is no view, or
@@ -33,16 +34,20 @@ public final class ViewVerifier {
 
         /** The book had no view at {@code position}, where the cluster has {@code rowCount} rows. */
         void onMissed(long position, long rowCount);
+
+        /** The cluster has migrated to shard servers, so its cuts have more slices than the book's views. */
+        void onSliceCountChanged(int sliceCount);
     }
 
     private final RuthvenClient client;
-    private final SliceRange slices;
+    private final @Nullable SliceRange slices;
     private final RecentViews views;
     private final Observer observer;
     private final PartPool pool = new PartPool(PartPool.DEFAULT_MAX_FREE_BYTES);
     private final PieceRenderer renderer;
 
-    public ViewVerifier(RuthvenClient client, SliceRange slices, RecentViews views, Observer observer) {
+    /** {@code slices} is null for all, however many a cut has. */
+    public ViewVerifier(RuthvenClient client, @Nullable SliceRange slices, RecentViews views, Observer observer) {
         this.client = client;
         this.slices = slices;
         this.views = views;
@@ -88,7 +93,8 @@ public final class ViewVerifier {
         return useView(
                 awaited,
                 view -> reference.thenCompose(piece ->
-                        view.verifySummaries(summary.join().receipt())
+                        checkSliceCount(view, summary.join().receipt().sliceCount())
+                                        && view.verifySummaries(summary.join().receipt())
                                 ? CompletableFuture.completedFuture(new BookSnapshot(
                                         new ViewContents(view.retain(), summary.join(), piece),
                                         summary.join().receipt(),
@@ -139,13 +145,24 @@ public final class ViewVerifier {
 
     private CompletableFuture<Cut> assembleCut(BookView view, VerifiedPieces others, List<CutPiece> rendered) {
         long position = others.getRoot().position();
-        if (!view.verifyHashes(BookView.computeHashes(rendered), others.getRoot())) {
+        if (!checkSliceCount(view, others.getRoot().slices().size())
+                || !view.verifyHashes(BookView.computeHashes(rendered), others.getRoot())) {
             return getPieces().downloadSlices(position, slices);
         }
         observer.onVerified(position);
         List<CutPiece> all =
                 Stream.concat(others.pieces().stream(), rendered.stream()).toList();
-        return CompletableFuture.completedFuture(new VerifiedPieces(others.root(), all).assembleCut(slices, pool));
+        return CompletableFuture.completedFuture(
+                new VerifiedPieces(others.root(), all).assembleCut(view.getSlices(), pool));
+    }
+
+    /** Returns whether {@code view} is divided like a cut of {@code sliceCount} slices, and tells the book if not. */
+    private boolean checkSliceCount(BookView view, int sliceCount) {
+        if (slices == null && view.getSlices().getCount() != sliceCount) {
+            observer.onSliceCountChanged(sliceCount);
+            return false;
+        }
+        return true;
     }
 
     /** Releases the awaited view once the result of {@code action} is complete. */

@@ -58,7 +58,7 @@ public final class CutPublisher {
             }
             Optional<SliceWriter> writer = destination.startCut(first);
             if (writer.isPresent()) {
-                if (slices.getCount() == 1) {
+                if (slices.getCount() == 1 && first.getSlices().equals(slices)) {
                     writeBatch(first, writer.get(), 1);
                 } else {
                     writeBatches(first.getRoot(), slices, writer.get(), destination.getParallelism());
