@@ -114,11 +114,13 @@ class BookingModelTest {
         Command commit = load.get(load.size() - 1);
         comparison.applyCommand(commit);
         Result rejection = Result.ofRejected(Reason.MARKS_DELETED);
-        assertThat(comparison.model.isValidResult(commit, rejection)).isFalse();
+        assertThat(comparison.model.getResults().isValidResult(commit, rejection))
+                .isFalse();
 
         comparison.applyCommand(new DeleteHistory(deletedPosition));
         Result result = comparison.applyCommand(commit);
-        assertThat(comparison.model.isValidResult(commit, rejection)).isEqualTo(version == 2);
+        assertThat(comparison.model.getResults().isValidResult(commit, rejection))
+                .isEqualTo(version == 2);
         return result;
     }
 
@@ -177,7 +179,9 @@ class BookingModelTest {
             Result result = continuous.applyCommand(command);
             Supplier<String> description = () -> "seed " + seed + ": " + result + " for " + command;
             assertThat(restarted.applyCommand(command)).as(description).isEqualTo(result);
-            assertThat(model.isValidResult(command, result)).as(description).isTrue();
+            assertThat(model.getResults().isValidResult(command, result))
+                    .as(description)
+                    .isTrue();
             List<Row> rows = continuous.readRows();
             assertThat(rows).as(description).isEqualTo(model.getRowsAt(model.getPosition()));
             if (command instanceof Retirement) {

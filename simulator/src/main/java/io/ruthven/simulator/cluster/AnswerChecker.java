@@ -74,9 +74,9 @@ final class AnswerChecker {
     }
 
     void checkResult(Command command, Result result) {
-        if (!model.isValidResult(command, result)) {
-            throw new AssertionError(
-                    "wrong result: " + result + " for " + command + ", " + model.describeResults(command));
+        if (!model.getResults().isValidResult(command, result)) {
+            throw new AssertionError("wrong result: " + result + " for " + command + ", "
+                    + model.getResults().describeResults(command));
         }
         if (result.status() == Status.APPLIED && !appliedPositions.add(result.position())) {
             throw new AssertionError("two submissions received " + result + " for " + command);

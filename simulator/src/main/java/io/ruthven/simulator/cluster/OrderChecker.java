@@ -20,7 +20,7 @@ final class OrderChecker {
     }
 
     void recordSubmission(Command command) {
-        model.recordSubmission(command);
+        model.getResults().recordSubmission(command);
         submissionCounts.merge(command, 1, Integer::sum);
     }
 
@@ -38,14 +38,15 @@ final class OrderChecker {
     void checkResult(String client, Command command, Result result) {
         boolean isOwnRetry = result.status() == Status.DUPLICATE
                 && submissionCounts.getOrDefault(command, 0) == 1
-                && model.isValidResult(command, Result.ofApplied(result.position()));
-        if ((result.status() == Status.APPLIED || isOwnRetry) && !model.wasRejectedInVersion1(command)) {
+                && model.getResults().isValidResult(command, Result.ofApplied(result.position()));
+        if ((result.status() == Status.APPLIED || isOwnRetry)
+                && !model.getResults().wasRejectedInVersion1(command)) {
             // Version 1 retains no results, so the retry of a definition applies again, after later commands.
 
             long previous = lastPositionsByClient.getOrDefault(client, 0L);
             long position = Math.min(
                     result.position(),
-                    model.findVersion1Position(command, previous).orElse(result.position()));
+                    model.getResults().findVersion1Position(command, previous).orElse(result.position()));
             lastPositionsByClient.put(client, position);
             if (previous >= position) {
                 throw new AssertionError("submission order: " + command + " of " + client + " has position " + position

@@ -1,5 +1,8 @@
 package io.ruthven.simulator.model;
 
+import static io.ruthven.simulator.model.AttachedAmendments.findChildren;
+import static io.ruthven.simulator.model.AttachedAmendments.selectDate;
+
 import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Correction;
@@ -7,7 +10,6 @@ import io.ruthven.protocol.command.Execution;
 import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Trade;
-import java.math.BigInteger;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,7 +18,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -24,28 +25,18 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides fills, cancels and corrections. */
 final class ChainModel {
-    private static final Pattern NUMBER = Pattern.compile("\\d+");
 
     private final Book book;
-    private final List<Amendment> attached = new ArrayList<>();
+    private final AttachedAmendments chains;
     private final List<Amendment> pending = new ArrayList<>();
-
-    /** The amendments that were attached under version 1. */
-    private final Set<FillId> version1Ids = new HashSet<>();
-
-    private final Set<FillId> version3Ids = new HashSet<>();
 
     /** The attached amendments that a pending cancel names, from version 3 on. */
     private final Set<FillId> waitingIds = new HashSet<>();
-
-    /** The amendments under whose identities versions 1 and 2 changed rows. */
-    private final Set<FillId> recordedIds = new HashSet<>();
 
     /** By fill, the corrections that the current command has seen. */
     private final Map<Fill, List<Correction>> seenCorrections = new HashMap<>();
@@ -54,18 +45,19 @@ final class ChainModel {
     boolean ignoresAttempts;
 
     ChainModel(Book book) {
+        this(book, new AttachedAmendments(book));
+    }
+
+    private ChainModel(Book book, AttachedAmendments chains) {
         this.book = book;
+        this.chains = chains;
     }
 
     ChainModel copy() {
-        ChainModel copy = new ChainModel(book);
+        ChainModel copy = new ChainModel(book, chains.copy());
         copy.ignoresAttempts = ignoresAttempts;
-        copy.attached.addAll(attached);
         copy.pending.addAll(pending);
-        copy.version1Ids.addAll(version1Ids);
-        copy.version3Ids.addAll(version3Ids);
         copy.waitingIds.addAll(waitingIds);
-        copy.recordedIds.addAll(recordedIds);
         return copy;
     }
 
@@ -92,7 +84,7 @@ final class ChainModel {
         if (amendment instanceof Correction correction) {
             book.requireRepresentable(evaluateExecution(correction.execution()));
         }
-        Book.Booked root = findRoot(originalId);
+        Book.Booked root = chains.findRoot(originalId);
         if (root == null) {
             Book.require(!amendment.isOriginalDateAssumed()
                     || book.booked.containsKey(originalId)
@@ -107,20 +99,20 @@ final class ChainModel {
             attachPending(fill, amendment);
             return;
         }
-        requireUndoable(root, findContents(fill));
+        requireUndoable(root, chains.findContents(fill));
         if (!book.isVersion1()) {
-            attached.add(amendment);
-            requireUndoable(root, findContents(fill));
-            attached.remove(amendment);
+            chains.attached.add(amendment);
+            requireUndoable(root, chains.findContents(fill));
+            chains.attached.remove(amendment);
         }
         attachAmendments(fill, amendment, List.of(amendment));
-        requireUndoable(root, findContents(fill));
+        requireUndoable(root, chains.findContents(fill));
     }
 
     /** Version 1 books the net change with the {@code arrived} trade, and version 2 each amendment's own change. */
     private void attachAmendments(Fill fill, Trade arrived, List<Amendment> first) {
-        Execution initial = findContents(fill);
-        int initialCount = attached.size();
+        Execution initial = chains.findContents(fill);
+        int initialCount = chains.attached.size();
         List<Amendment> candidates = new ArrayList<>(first);
         while (!candidates.isEmpty()) {
             candidates.sort(Comparator.<Amendment, LocalDate>comparing(
@@ -128,12 +120,12 @@ final class ChainModel {
                     .thenComparing(Amendment::id));
             Amendment amendment = candidates.remove(0);
             if (matchesFill(amendment, fill)) {
-                Execution before = findContents(fill);
+                Execution before = chains.findContents(fill);
                 pending.remove(amendment);
-                attached.add(amendment);
+                chains.attached.add(amendment);
                 candidates.addAll(findChildren(pending, List.of(amendment.id())));
                 if (book.isVersion1()) {
-                    version1Ids.add(amendment.id());
+                    chains.version1Ids.add(amendment.id());
                 } else {
                     replaceContents(book.isClosed(amendment.id()) ? arrived : amendment, fill, before);
                 }
@@ -141,11 +133,11 @@ final class ChainModel {
         }
         if (book.isVersion1()) {
             replaceContents(arrived, fill, initial);
-            attached.stream()
+            chains.attached.stream()
                     .skip(initialCount)
-                    .filter(member -> recordedIds.contains(arrived.id())
+                    .filter(member -> chains.recordedIds.contains(arrived.id())
                             && selectDate(fill, member).equals(arrived.id().tradeDate()))
-                    .forEach(member -> recordedIds.add(member.id()));
+                    .forEach(member -> chains.recordedIds.add(member.id()));
         }
     }
 
@@ -157,10 +149,10 @@ final class ChainModel {
                         && (amendment.originalId().equals(fill.id())
                                 || (waitingIds.contains(amendment.originalId())
                                         && Objects.equals(
-                                                findRoot(amendment.originalId()), book.booked.get(fill.id())))))
+                                                chains.findRoot(amendment.originalId()), book.booked.get(fill.id())))))
                 .toList());
-        for (int attachedCount = -1; attachedCount < attached.size(); ) {
-            attachedCount = attached.size();
+        for (int attachedCount = -1; attachedCount < chains.attached.size(); ) {
+            attachedCount = chains.attached.size();
             candidates.addAll(waiting);
             waiting.clear();
             while (!candidates.isEmpty()) {
@@ -181,19 +173,20 @@ final class ChainModel {
 
     /** Under version 3, replaces the changes of each date by those that the chain has with {@code amendment}. */
     private boolean tryAttach(Fill fill, Amendment amendment, Trade arrived) {
-        Execution previous = findContents(fill);
-        Optional<Amendment> previousWinner = hasEarlierCancel(fill) ? Optional.empty() : findLastCorrection(fill);
+        Execution previous = chains.findContents(fill);
+        Optional<Amendment> previousWinner =
+                chains.hasEarlierCancel(fill) ? Optional.empty() : chains.findLastCorrection(fill);
         Set<LocalDate> dates = new TreeSet<>(Set.of(selectDate(fill, amendment)));
-        findMembers(fill).forEach(member -> dates.add(selectDate(fill, member)));
+        chains.findMembers(fill).forEach(member -> dates.add(selectDate(fill, member)));
         Map<Map.Entry<LocalDate, Execution>, Integer> counts = new LinkedHashMap<>();
         countContents(fill, dates, -1, counts);
-        attached.add(amendment);
-        version3Ids.add(amendment.id());
+        chains.attached.add(amendment);
+        chains.version3Ids.add(amendment.id());
         countContents(fill, dates, 1, counts);
         counts.values().removeIf(count -> count == 0);
         Book.Booked root = Objects.requireNonNull(book.booked.get(fill.id()));
         boolean isRefused = (amendment instanceof Correction correction
-                        && !hasUndatedCancel(fill)
+                        && !chains.hasUndatedCancel(fill)
                         && book.isRefused(
                                 () -> book.stageChange(
                                         correction,
@@ -216,7 +209,7 @@ final class ChainModel {
                         },
                         true);
         if (isRefused) {
-            attached.remove(amendment);
+            chains.attached.remove(amendment);
             return false;
         }
         Stream.concat(previousWinner.stream(), Stream.of(amendment))
@@ -229,12 +222,13 @@ final class ChainModel {
     /** Stages what each date lacks of the changes that version 3 would have made, unless a rule refuses one. */
     void repairDates(Book.Booked root) {
         Fill fill = (Fill) root.booking();
-        List<FillId> memberIds = findMembers(fill).stream().map(Amendment::id).toList();
+        List<FillId> memberIds =
+                chains.findMembers(fill).stream().map(Amendment::id).toList();
         if (memberIds.isEmpty() || memberIds.stream().anyMatch(book::isClosed)) {
             return;
         }
         ChainModel repaired = copy();
-        repaired.recordedIds.addAll(memberIds);
+        repaired.chains.recordedIds.addAll(memberIds);
 
         boolean isRefused = book.isRefused(
                 () -> repaired.findMissingChanges(fill, memberIds).forEach((date, rows) -> {
@@ -247,7 +241,7 @@ final class ChainModel {
                 }),
                 true);
         if (!isRefused) {
-            recordedIds.addAll(memberIds);
+            chains.recordedIds.addAll(memberIds);
         }
     }
 
@@ -261,12 +255,12 @@ final class ChainModel {
                                 .toList()));
         rowsByDate.forEach((date, rows) -> {
             if (!date.isBefore(fill.id().tradeDate())) {
-                Stream.ofNullable(findContents(fill, date))
+                Stream.ofNullable(chains.findContents(fill, date))
                         .map(this::evaluateExecution)
                         .forEach(rows::add);
             }
             if (date.isAfter(fill.id().tradeDate())) {
-                Stream.ofNullable(findContents(fill, date.minusDays(1)))
+                Stream.ofNullable(chains.findContents(fill, date.minusDays(1)))
                         .map(this::evaluateExecution)
                         .map(Row::negate)
                         .forEach(rows::add);
@@ -278,55 +272,20 @@ final class ChainModel {
     private void countContents(
             Fill fill, Set<LocalDate> dates, int sign, Map<Map.Entry<LocalDate, Execution>, Integer> counts) {
         for (LocalDate date : dates) {
-            Stream.ofNullable(findContents(fill, date))
+            Stream.ofNullable(chains.findContents(fill, date))
                     .forEach(contents -> counts.merge(Map.entry(date, contents), sign, Integer::sum));
-            Stream.ofNullable(findContents(fill, date.minusDays(1)))
+            Stream.ofNullable(chains.findContents(fill, date.minusDays(1)))
                     .forEach(contents -> counts.merge(Map.entry(date, contents), -sign, Integer::sum));
         }
     }
 
-    private static LocalDate selectDate(Fill fill, Amendment amendment) {
-        return Collections.max(List.of(fill.id().tradeDate(), amendment.id().tradeDate()));
-    }
-
-    /** Returns the attached amendments by depth, and within one depth in the order of their attachment. */
-    private List<Amendment> findMembers(Fill fill) {
-        List<Amendment> members = new ArrayList<>();
-        for (List<Amendment> level = findChildren(attached, List.of(fill.id()));
-                !level.isEmpty();
-                level = findChildren(attached, level.stream().map(Amendment::id).toList())) {
-            members.addAll(level);
-        }
-        return members;
-    }
-
-    private int computeDepth(Amendment amendment) {
-        return Objects.requireNonNull(book.booked.get(amendment.originalId())).booking() instanceof Amendment parent
-                ? computeDepth(parent) + 1
-                : 1;
-    }
-
-    /** Returns whether the fill was cancelled before version 3. */
-    private boolean hasEarlierCancel(Fill fill) {
-        return findMembers(fill).stream()
-                .anyMatch(member -> member instanceof Cancel && !version3Ids.contains(member.id()));
-    }
-
-    private boolean hasUndatedCancel(Fill fill) {
-        List<FillId> cancelIds = findMembers(fill).stream()
-                .filter(member -> member instanceof Cancel && !version3Ids.contains(member.id()))
-                .map(Amendment::id)
-                .toList();
-        return !cancelIds.isEmpty() && Collections.disjoint(cancelIds, recordedIds);
-    }
-
     private boolean matchesFill(Amendment amendment, Fill fill) {
         if (!(amendment instanceof Cancel cancel)
-                || (findContents(fill, selectDate(fill, cancel)) == null
-                        && (hasEarlierCancel(fill)
+                || (chains.findContents(fill, selectDate(fill, cancel)) == null
+                        && (chains.hasEarlierCancel(fill)
                                 || (pending.contains(cancel)
                                         && (matchesRow(cancel, fill.execution())
-                                                || findLastCorrection(fill)
+                                                || chains.findLastCorrection(fill)
                                                         .filter(last ->
                                                                 matchesRow(cancel, ((Correction) last).execution()))
                                                         .isPresent()))))
@@ -334,27 +293,29 @@ final class ChainModel {
             return true;
         }
         LocalDate lastLiveDate = Stream.concat(
-                        selectEarlierMembers(findMembers(fill)),
-                        findMembers(fill).stream().filter(member -> version3Ids.contains(member.id())))
+                        chains.selectEarlierMembers(chains.findMembers(fill)),
+                        chains.findMembers(fill).stream().filter(member -> chains.version3Ids.contains(member.id())))
                 .filter(Cancel.class::isInstance)
                 .map(member -> selectDate(fill, member).minusDays(1))
                 .min(Comparator.naturalOrder())
                 .orElse(LocalDate.MAX);
-        if (!book.isAtLeastVersion3() && findContents(fill) == null) {
+        if (!book.isAtLeastVersion3() && chains.findContents(fill) == null) {
             return true;
         }
         List<Correction> candidates = Stream.concat(
-                        (hasEarlierCancel(fill) ? findWinner(fill, lastLiveDate) : findLastCorrection(fill))
+                        (chains.hasEarlierCancel(fill)
+                                        ? chains.findWinner(fill, lastLiveDate)
+                                        : chains.findLastCorrection(fill))
                                 .stream().map(Correction.class::cast),
                         seenCorrections.getOrDefault(fill, List.of()).stream())
                 .toList();
         Predicate<Correction> precedesCancel = correction -> cancel.originalId().equals(correction.id())
                 || (!ignoresAttempts && getFirstPosition(correction) < getFirstPosition(cancel));
         List<Correction> superseding = Stream.concat(
-                        selectEarlierMembers(findMembers(fill).stream()
+                        chains.selectEarlierMembers(chains.findMembers(fill).stream()
                                 .filter(Correction.class::isInstance)
                                 .toList()),
-                        findMembers(fill).stream()
+                        chains.findMembers(fill).stream()
                                 .filter(member ->
                                         member instanceof Correction correction && precedesCancel.test(correction)))
                 .map(Correction.class::cast)
@@ -368,12 +329,14 @@ final class ChainModel {
 
     private boolean outranksAll(Correction correction, List<Correction> others) {
         return others.stream()
-                .allMatch(other -> selectWinner(correction, other, false).equals(correction));
+                .allMatch(other -> chains.selectWinner(correction, other, false).equals(correction));
     }
 
     /** The cluster does not know the position of a closed date's amendment that attached before version 3. */
     private long getFirstPosition(Amendment amendment) {
-        if (book.isClosed(amendment.id()) && !pending.contains(amendment) && !version3Ids.contains(amendment.id())) {
+        if (book.isClosed(amendment.id())
+                && !pending.contains(amendment)
+                && !chains.version3Ids.contains(amendment.id())) {
             return Math.min(book.closurePosition, book.version3Position);
         }
         return book.rejectionPositions.getOrDefault(
@@ -409,94 +372,10 @@ final class ChainModel {
         }
     }
 
-    private Book.@Nullable Booked findRoot(FillId id) {
-        Book.Booked entry = book.booked.get(id);
-        if (entry != null && entry.booking() instanceof Amendment amendment) {
-            return attached.contains(amendment) ? findRoot(amendment.originalId()) : null;
-        }
-        return entry;
-    }
-
-    private @Nullable Execution findContents(Fill fill) {
-        return findContents(fill, LocalDate.MAX);
-    }
-
-    private @Nullable Execution findContents(Fill fill, LocalDate date) {
-        Amendment winner = findWinner(fill, date).orElse(null);
-        if (winner instanceof Cancel || hasUndatedCancel(fill)) {
-            return null;
-        }
-        return winner instanceof Correction correction ? correction.execution() : fill.execution();
-    }
-
-    /** Any cancel wins, and otherwise the last of the deepest corrections. */
-    private Optional<Amendment> findWinner(Fill fill, LocalDate date) {
-        return findWinner(fill, member -> !selectDate(fill, member).isAfter(date));
-    }
-
-    private Optional<Amendment> findLastCorrection(Fill fill) {
-        return findWinner(fill, Correction.class::isInstance);
-    }
-
-    private Optional<Amendment> findWinner(Fill fill, Predicate<Amendment> filter) {
-        List<Amendment> members = findMembers(fill);
-        List<Amendment> candidates = Stream.concat(
-                        selectEarlierMembers(members),
-                        members.stream().filter(member -> version3Ids.contains(member.id())))
-                .filter(filter)
-                .toList();
-        return candidates.stream()
-                .filter(Cancel.class::isInstance)
-                .findAny()
-                .or(() -> candidates.stream()
-                        .map(Correction.class::cast)
-                        .reduce((first, second) -> selectWinner(first, second, false)));
-    }
-
-    /** Of the amendments before version 3, the winner counts, and so do those that changed rows and lose to it. */
-    private Stream<Amendment> selectEarlierMembers(List<Amendment> members) {
-        List<Amendment> earlier = members.stream()
-                .filter(member -> !version3Ids.contains(member.id()))
-                .toList();
-        Stream<Amendment> recorded = earlier.stream().filter(member -> recordedIds.contains(member.id()));
-        if (earlier.isEmpty() || earlier.stream().anyMatch(Cancel.class::isInstance)) {
-            return recorded;
-        }
-        // The version that attached the second correction decides, because an upgrade changes no position.
-        Correction winner = earlier.stream()
-                .map(Correction.class::cast)
-                .reduce((first, second) -> selectWinner(first, second, version1Ids.contains(second.id())))
-                .orElseThrow();
-        return Stream.concat(
-                recorded.filter(member ->
-                        selectWinner((Correction) member, winner, false).equals(winner)),
-                Stream.of(winner));
-    }
-
-    private Correction selectWinner(Correction earlier, Correction later, boolean isVersion1) {
-        if (computeDepth(earlier) != computeDepth(later)) {
-            return computeDepth(later) > computeDepth(earlier) ? later : earlier;
-        }
-        int order = isVersion1 ? 0 : formatSortKey(later).compareTo(formatSortKey(earlier));
-        return (order == 0 ? later.id().compareTo(earlier.id()) : order) > 0 ? later : earlier;
-    }
-
-    private static String formatSortKey(Correction correction) {
-        return NUMBER.matcher(correction.execution().timeMicros() + " "
-                        + correction.id().text())
-                .replaceAll(number -> String.format(Locale.ROOT, "%064d", new BigInteger(number.group())));
-    }
-
-    private static List<Amendment> findChildren(List<Amendment> amendments, List<FillId> parentIds) {
-        return amendments.stream()
-                .filter(amendment -> parentIds.contains(amendment.originalId()))
-                .toList();
-    }
-
     private void replaceContents(Trade cause, Fill fill, @Nullable Execution before) {
-        Execution after = findContents(fill);
+        Execution after = chains.findContents(fill);
         if (before != null && !before.equals(after)) {
-            recordedIds.add(cause.id());
+            chains.recordedIds.add(cause.id());
             book.stageChange(
                     cause, fill.id().tradeDate(), evaluateExecution(before).negate());
             if (after != null) {

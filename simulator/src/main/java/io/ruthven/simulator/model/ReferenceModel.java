@@ -12,7 +12,6 @@ import io.ruthven.protocol.command.CreatePastCut;
 import io.ruthven.protocol.command.DeleteHistory;
 import io.ruthven.protocol.command.DismissPending;
 import io.ruthven.protocol.command.Feature;
-import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.FreezeDates;
 import io.ruthven.protocol.command.Genesis;
@@ -46,24 +45,15 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** Follows the committed log, and tells which results, rows and cuts a client may see. */
+/** Follows the committed log, and tells which rows and cuts a client may see. */
 public final class ReferenceModel {
     static final Result REJECTED = Result.ofRejected(Reason.NONE);
 
-    /** The reasons that a fault gives any command. */
-    private static final Set<Reason> FAULT_REASONS = Set.of(
-            Reason.TIMEOUT,
-            Reason.NO_QUORUM,
-            Reason.OVERLOADED,
-            Reason.DISK_FULL,
-            Reason.MEMORY_FULL,
-            Reason.CLIENT_CLOSED);
-
     private final BookingModel bookingModel = new BookingModel();
     private final Book book = bookingModel.book;
+    private final ResultModel results = new ResultModel(this, bookingModel);
     private final AttributeModel attributes = new AttributeModel();
     private final MarksModel marks = new MarksModel(book);
-    private final Map<Command, List<Result>> loggedResults = new HashMap<>();
     private final Map<String, Long> cutsByRequestId = new HashMap<>();
     private final Map<Long, String> marksVersionsByCut = new TreeMap<>();
     private final NavigableMap<LocalDate, Long> endOfDayCuts = new TreeMap<>();
@@ -74,11 +64,6 @@ public final class ReferenceModel {
     private final Set<Long> pinnedCuts = new HashSet<>();
     private final Set<Long> releasedCuts = new HashSet<>();
 
-    private final Map<Long, Command> commandsByPosition = new HashMap<>();
-    private final Set<Command> version1Rejections = new HashSet<>();
-    private final Set<Command> deletedMarksCommits = new HashSet<>();
-    private final Set<Command> submittedCommands = new HashSet<>();
-    private final Set<Command> repeatedCommands = new HashSet<>();
     private long position;
     private long skippedCommandCount;
     private final Map<String, Long> entryCutsByMarks = new HashMap<>();
@@ -86,7 +71,6 @@ public final class ReferenceModel {
     private final NavigableMap<Long, List<Account>> accountDefinitions = new TreeMap<>();
 
     private LocalDate firstUnarchivedDate = LocalDate.EPOCH;
-    private long lastVersion1Position;
     private long archivedPosition;
     private final RetentionModel retention = new RetentionModel();
     private long deletedPosition;
@@ -119,6 +103,15 @@ public final class ReferenceModel {
 
     public AttributeModel getAttributes() {
         return attributes;
+    }
+
+    public ResultModel getResults() {
+        return results;
+    }
+
+    /** Returns the version of the first genesis, or 0 before it. */
+    int getFirstVersion() {
+        return firstVersion;
     }
 
     public int getVersion() {
@@ -176,6 +169,10 @@ public final class ReferenceModel {
         return marksVersionsByCut.containsKey(cutPosition) && !uncertainCuts.contains(cutPosition);
     }
 
+    boolean isUncertainCut(long cutPosition) {
+        return uncertainCuts.contains(cutPosition);
+    }
+
     public boolean mayBeExpired(long cutPosition) {
         boolean isOld = cutPosition <= retention.getExpiredPosition() && !pastCutRequests.containsKey(cutPosition);
         return uncertainCuts.contains(cutPosition)
@@ -202,10 +199,7 @@ public final class ReferenceModel {
     /** Applies the command at the next log position. */
     public void applyCommand(Command command) {
         book.position = ++position;
-        if (book.isVersion1()) {
-            lastVersion1Position = position;
-        }
-        commandsByPosition.put(position, command);
+        results.recordCommand(position, command);
         retention.applyCommand(command);
         Result result = decideResult(command);
         if (!book.isVersion1()) {
@@ -213,102 +207,10 @@ public final class ReferenceModel {
         } else if (result.status() == Status.APPLIED && command.getType().takesCheckpoint()) {
             addVersion1Checkpoint();
         }
-        loggedResults.computeIfAbsent(command, key -> new ArrayList<>()).add(result);
-        if (book.isVersion1() && result.equals(REJECTED)) {
-            version1Rejections.add(command);
-        }
+        results.recordResult(command, result);
     }
 
-    /** Returns whether a client that submitted {@code command} may receive {@code result} by now. */
-    public boolean isValidResult(Command command, Result result) {
-        List<? extends Booking> bookings = getBookings(command);
-        if (result.reason() == Reason.MARKS_DELETED && deletedMarksCommits.contains(command)) {
-            return result.status() == Status.REJECTED || (result.status() == Status.UNKNOWN && firstVersion == 1);
-        }
-        if (result.status() == Status.UNKNOWN) {
-            return mayBeUnknown(command, result.reason());
-        }
-        if (result.reason() == Reason.VERSION_NOT_ACTIVE) {
-            return command.getMinVersion() > firstVersion;
-        }
-        if (command instanceof CreatePastCut cut && result.reason() == Reason.HISTORY_DELETED) {
-            return !isRebuildable(cut.position());
-        }
-        if (command instanceof ReleaseCut release
-                && result.reason() == Reason.CUT_NOT_FOUND
-                && uncertainCuts.contains(release.position())) {
-            return true;
-        }
-        List<Result> candidates = new ArrayList<>(loggedResults.getOrDefault(command, List.of()));
-        // The leader answers a repeated booking without logging it again.
-        Optional.ofNullable(bookingModel.findRepeatResult(bookings)).ifPresent(candidates::add);
-        return candidates.stream()
-                .anyMatch(candidate -> candidate.status() == result.status()
-                        && (candidate.position() == result.position()
-                                || (candidate.equals(REJECTED) && canExplainRejection(result.position(), command))));
-    }
-
-    private boolean mayBeUnknown(Command command, Reason reason) {
-        if (FAULT_REASONS.contains(reason)) {
-            return true;
-        }
-        if (reason == Reason.DATE_CLOSED && !getBookings(command).isEmpty()) {
-            return bookingModel.hasClosedDate(getBookings(command));
-        }
-        boolean wasRejected = loggedResults.getOrDefault(command, List.of()).contains(REJECTED);
-        boolean mayPrecedeItsVersion = command.getMinVersion() > firstVersion;
-        if (reason == Reason.OUT_OF_ORDER) {
-            // No rejection at admission, under version 1 or of a copy's original is retained for this client.
-            // Nor is the success under version 1 of a command without an identity.
-            return mayPrecedeItsVersion
-                    || wasRejectedInVersion1(command)
-                    || (getBookings(command).isEmpty()
-                            && findVersion1Position(command, 0).isPresent())
-                    || (wasRejected && command instanceof Fill && repeatedCommands.contains(command));
-        }
-        // Version 1 retains no results, so a client reports the rejection of its retry as unknown.
-        return firstVersion == 1 && reason != Reason.HISTORY_CONFLICT && (wasRejected || mayPrecedeItsVersion);
-    }
-
-    /** A rejected booking may name its own entry or that of an applied booking. */
-    private boolean canExplainRejection(long entryPosition, Command command) {
-        Command entry = commandsByPosition.get(entryPosition);
-        return entry != null
-                && !getBookings(entry).isEmpty()
-                && (entry.equals(command)
-                        || loggedResults.getOrDefault(entry, List.of()).contains(Result.ofApplied(entryPosition)));
-    }
-
-    /** Returns the first position above {@code minPosition} at which {@code command} was applied under version 1. */
-    public Optional<Long> findVersion1Position(Command command, long minPosition) {
-        return loggedResults.getOrDefault(command, List.of()).stream()
-                .filter(result -> result.status() == Status.APPLIED && result.position() > minPosition)
-                .map(Result::position)
-                .filter(appliedPosition -> appliedPosition <= lastVersion1Position)
-                .findFirst();
-    }
-
-    /** Admission may reject a command of a later version without logging it. */
-    public void recordSubmission(Command command) {
-        if (!submittedCommands.add(command)) {
-            repeatedCommands.add(command);
-        }
-        if (book.isVersion1() && command.getMinVersion() > 1) {
-            version1Rejections.add(command);
-        }
-    }
-
-    /** Version 1 retains no rejection, so a retry of such a command is evaluated again. */
-    public boolean wasRejectedInVersion1(Command command) {
-        return version1Rejections.contains(command);
-    }
-
-    public String describeResults(Command command) {
-        return "logged as " + loggedResults.get(command) + ", as a repeat "
-                + bookingModel.findRepeatResult(getBookings(command));
-    }
-
-    private static List<? extends Booking> getBookings(Command command) {
+    static List<? extends Booking> getBookings(Command command) {
         if (command instanceof Group group) {
             return group.members();
         }
@@ -348,7 +250,7 @@ public final class ReferenceModel {
                 && !book.isAtLeastVersion3()
                 && !marks.isLoaded(version)
                 && result.position() <= getMaxOldestPosition()) {
-            deletedMarksCommits.add(command);
+            results.recordDeletedMarks(command);
         }
         return result;
     }
@@ -452,7 +354,7 @@ public final class ReferenceModel {
         }
     }
 
-    private boolean isRebuildable(long cutPosition) {
+    boolean isRebuildable(long cutPosition) {
         return cutPosition >= getMaxOldestPosition();
     }
 

@@ -107,13 +107,14 @@ class AttemptOrderTest {
         Result retry = submitAndAwait(2, 0, fill);
 
         assertThat(retry).isEqualTo(Result.ofUnknown(Reason.OUT_OF_ORDER));
-        assertThat(cluster.getModel().isValidResult(fill, retry)).isTrue();
+        assertThat(cluster.getModel().getResults().isValidResult(fill, retry)).isTrue();
         Fill laterFill = Fill.of(new FillId(fill.id().tradeDate(), 1, "later"), 2, 1, BigDecimal.ONE, BigDecimal.TEN);
         Result rejection = submitAndAwait(2, 3, laterFill);
         assertThat(submitAndAwait(3, 3, laterFill))
                 .isEqualTo(rejection)
                 .isEqualTo(Result.ofRejected(Reason.UNKNOWN_ACCOUNT));
-        assertThat(cluster.getModel().isValidResult(laterFill, retry)).isFalse();
+        assertThat(cluster.getModel().getResults().isValidResult(laterFill, retry))
+                .isFalse();
     }
 
     /** An account has no identity that reveals its retry, and applying it again would undo the later update. */
@@ -132,9 +133,9 @@ class AttemptOrderTest {
         Result retry = submitAndAwait(2, 0, early);
 
         assertThat(retry).isEqualTo(Result.ofUnknown(Reason.OUT_OF_ORDER));
-        assertThat(cluster.getModel().isValidResult(early, retry)).isTrue();
+        assertThat(cluster.getModel().getResults().isValidResult(early, retry)).isTrue();
         assertThat(submitAndAwait(2, 1, later)).matches(Result::isSuccess);
-        assertThat(cluster.getModel().isValidResult(later, retry)).isFalse();
+        assertThat(cluster.getModel().getResults().isValidResult(later, retry)).isFalse();
     }
 
     private Result submitAndAwait(long attempt, long sequence, Command command) {

@@ -253,7 +253,7 @@ public final class Admission {
             return false;
         }
         EndOfDayLimit.rejectOversizedPin(batch, applier.getState(), maxEndOfDayPartCount);
-        if (!batch.tryRestoreResults(applier.getState())) {
+        if (!batch.retries.tryRestoreResults(applier.getState())) {
             batch.failSubmission(new Failure(ErrorCode.UNAVAILABLE, "the leader cannot read the history of a retry"));
             return true;
         }
@@ -310,14 +310,14 @@ public final class Admission {
      * following ones start their lookups too, one per turn, so that the reads overlap.
      */
     private boolean checkRepeats(SubmissionQueue queue, SubmittedBatch first) {
-        if (!first.hasCheckedRepeats()) {
+        if (!first.retries.hasCheckedRepeats()) {
             SubmittedBatch next = queue.pollUncheckedBatch(getLookaheadBytes(queue, first));
             if (next != null) {
                 next.checkRepeats(applier.getState());
                 hasStartedCheck = true;
             }
         }
-        return first.hasCheckedRepeats();
+        return first.retries.hasCheckedRepeats();
     }
 
     /** A replay needs a disk read every few fills, so beside other connections it looks up one batch at a time. */

@@ -205,7 +205,7 @@ public final class Proposals implements ProposedEntries {
         if (logsDependencies && batch.getStartIndex() == 0) {
             open.byteCount += submission.encodeDependencies(payload.getSequenceRanges(), open.commandCount);
         }
-        open.commandCount += batch.encodeSequenceRanges(payload.getSequenceRanges(), open.commandCount);
+        open.commandCount += batch.retries.encodeSequenceRanges(payload.getSequenceRanges(), open.commandCount);
         open.batches.add(batch);
         batch.recordAdmission(copyTable);
         countEntryStart(batch, 1);

@@ -153,7 +153,7 @@ final class SubmissionQueue {
     }
 
     boolean areLookupsDone() {
-        return startedBatches.stream().allMatch(SubmittedBatch::hasCheckedRepeats);
+        return startedBatches.stream().allMatch(batch -> batch.retries.hasCheckedRepeats());
     }
 
     /**
