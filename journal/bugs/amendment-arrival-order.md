@@ -1,7 +1,6 @@
 # A cancel's effect depended on arrival order
 
-**Found by** model testers of bookings and load. Cases: `bookings/cancel-of-corrected-fill-stays-pending`,
-`under-load/grouped-cancel-takes-next-day-fill`, `suspected/pending-correction-rejects-fill`.
+**Found by** model testers of bookings and load.
 
 **Cause.** A pending cancel was tried once. The check for an ID of an earlier date ignored the group's own members. A pending
 correction that failed took its fill with it.

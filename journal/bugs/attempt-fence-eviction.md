@@ -1,6 +1,6 @@
 # The leader forgot a client whose entry was uncommitted
 
-**Found by** a model fixer of the state machine, by reading. It has no shared case; I reproduced it in the simulator, not on real processes.
+**Found by** a model of the state machine, by reading. I reproduced it in the simulator, not on real processes.
 
 **Symptom.** While the log's writes stall, a client submits a command, over 4,096 other client IDs submit theirs, and the first client retries.
 Its command is logged and applied twice. Fills were safe from that by their identity, but a rejected one could apply after later commands.

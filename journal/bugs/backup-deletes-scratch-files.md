@@ -1,6 +1,6 @@
 # A backup deleted a user's files
 
-Found by a model tester of the operator's tools. Cases: `suspected/backup-deletes-user-scratch-files`.
+Found by a model tester of the operator's tools.
 
 ## Symptom
 

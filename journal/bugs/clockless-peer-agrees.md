@@ -21,7 +21,7 @@ in a cluster that was idle for a day, give the same inputs, so any time that it 
 | Never lead while the peers run 0.1.0 | A 0.1.0 leader trusts its own clock without any check, so one wrong clock of three still moves log time, as it did before the upgrade |
 | Refuse commands until a second voter is upgraded | The rolling upgrade fails fills |
 
-A second model fixer found two further inputs. Each would narrow the limit, and neither was built.
+A second model found two further inputs. Each would narrow the limit, and neither was built.
 
 | Input | Why not |
 | --- | --- |

@@ -1,6 +1,6 @@
 # An unread column contradicted the booked row
 
-Found by a model tester of the connectors. Cases: `connectors/cancel-flag-booked-as-fill`, `connectors/short-cover-booked-as-sale`, `connectors/second-currency-column-unchecked`, `connectors/order-quantity-booked`.
+Found by a model tester of the connectors.
 
 ## Symptom
 

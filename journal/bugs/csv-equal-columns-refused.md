@@ -1,6 +1,6 @@
 # Two equal columns were refused
 
-Found by a model tester of the connectors. Cases: `connectors/underscore-columns`.
+Found by a model tester of the connectors.
 
 ## Symptom
 

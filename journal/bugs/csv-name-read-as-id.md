@@ -1,6 +1,6 @@
 # A name or ID was read as another
 
-Found by a model tester of the connectors. Cases: `connectors/symbol-read-as-exponent`, `connectors/broker-account-number-read-as-id`, `connectors/quoted-id-booked-twice`.
+Found by a model tester of the connectors.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # CSV rows were dropped, merged or cut short
 
-Found by a model tester of the connectors. Cases: `connectors/carriage-return-drops-last-row`, `connectors/rows-above-header-dropped`, `connectors/unclosed-quote-drops-short-rows`, `connectors/quotation-marks-merge-rows`, `connectors/truncated-row-booked`.
+Found by a model tester of the connectors.
 
 ## Symptom
 

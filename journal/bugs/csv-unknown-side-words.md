@@ -1,6 +1,6 @@
 # Sides in an unknown language were booked as purchases
 
-Found by a model reviewer of the journal: `../design/unsigned-files.md` admitted it. It had no shared case.
+Found by a model reviewer of the journal: `../design/unsigned-files.md` admitted it.
 
 ## Symptom
 

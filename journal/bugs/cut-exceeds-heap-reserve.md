@@ -1,6 +1,6 @@
 # The heap limit left no room for a large cut
 
-**Found by** a model review of `../design/memory-budgets.md`. It has no shared case.
+**Found by** a model review of `../design/memory-budgets.md`.
 
 **Cause.** Fills stopped at 78% of a large heap, whatever the size of a cut. By the page layout, a cut takes 26% of the memory of typical rows,
 and up to 45% of that of the widest. So the first cut of a 24 GB heap full of rows needs 98 to 113%.

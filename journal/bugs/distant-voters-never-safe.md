@@ -1,6 +1,6 @@
 # Distant voters were never safe to stop
 
-**Found by** a model tester of backups and upgrades, as a lead. It has no shared case; I reproduced it in the simulator. It is a regression of [the stale health's fix](stale-health.md).
+**Found by** a model tester of backups and upgrades, as a lead. I reproduced it in the simulator. It is a regression of [the stale health's fix](stale-health.md).
 
 **Symptom.** With round trips above 150 ms, `safe_to_stop` and `safe_to_replace` stay false in a healthy cluster, so the upgrade guide waits for ever.
 

@@ -1,6 +1,6 @@
 # An empty cell reset a field of a definition
 
-Found by a model tester of the connectors. Cases: `connectors/empty-cell-resets-currency`.
+Found by a model tester of the connectors.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # `eod` took three kinds of unfinished source as finished
 
-**Found by** the model that wrote `eod-closes-date-of-silent-source.md`, as its limits, and a model tester, as a lead. No shared case.
+**Found by** the model that wrote `eod-closes-date-of-silent-source.md`, as its limits, and a model tester, as a lead.
 In each, `eod` closed the date and the backlog got `date_closed`. All three tests of `UnfinishedSourceTest` failed before the fix.
 
 | Source | Cause | Fix | Test |
@@ -36,7 +36,7 @@ The paused leader was also reproduced on three processes with `SIGSTOP`; that ru
 
 ## Shared cases that no longer close a date
 
-The manifests of 72 shared cases were read after a run. Four passed although their date stayed open: `bookings/split-ignores-cancel-of-closed-date`,
+The manifests of 72 reproductions were read after a run. Four passed although their date stayed open: `bookings/split-ignores-cancel-of-closed-date`,
 `bookings/trade-date-view-misses-split`, `risk-desk/next-day-split-reversal-divides-close` and `lifecycle/late-fills-starve-eod`.
 `lifecycle/concurrent-eod-loses-fill` fails in its set-up for that reason. Copies with `--finished-sources`, and `--confirm` for the late fills, close the date,
 and all five pass. In `suspected/eod-closes-date-during-load` the open date is the expected result.

@@ -1,6 +1,6 @@
 # Extracts were misjudged after a restore, a restatement or a move
 
-**Found by** a model tester of end of day and restores. No shared cases. Unless a class is named, the tests are in `RebookingArchiveTest`.
+**Found by** a model tester of end of day and restores. Unless a class is named, the tests are in `RebookingArchiveTest`.
 
 | Symptom | Cause | Fix | Test |
 | --- | --- | --- | --- |

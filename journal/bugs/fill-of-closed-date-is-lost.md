@@ -16,7 +16,7 @@ that was down all day. Reopening a date would need its identity index, whose mem
 It books a missing one under the first open date, with an ID derived from its identity. Repeats and concurrent runs use
 the same identity while that date is open, and find it in the history once it is closed. A plain load names the option.
 
-**Tests.** `ClosedDateRebookingTest`. The shared case ended in a set-up error, because its throttle signalled a load
+**Tests.** `ClosedDateRebookingTest`. The reproduction ended in a set-up error, because its throttle signalled a load
 that `eod` now lets finish. The throttle now ends with the load; the assertion is unchanged.
 
 **Not a bug.** The new `eod` fails against a 0.1.0 replica. `docs/operations.md` upgrades the administration machine

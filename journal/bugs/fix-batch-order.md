@@ -1,6 +1,6 @@
 # The FIX gateway booked a replacement before its cancel
 
-Found by a model tester of the FIX gateway. Case: `connectors/rebooked-fill-precedes-cancel`.
+Found by a model tester of the FIX gateway.
 
 ## Symptom and cause
 

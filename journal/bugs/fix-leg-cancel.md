@@ -1,6 +1,6 @@
 # The cancel of a spread's skipped form was skipped
 
-Found by a model tester of the FIX gateway. Case: `connectors/leg-cancel-skipped`.
+Found by a model tester of the FIX gateway.
 
 In `group` mode a venue cancelled one leg, and the leg stayed booked with nothing unbooked. The mapper skipped amendments as it
 skips fills of the unused form, in all three modes.

@@ -1,7 +1,6 @@
 # A FIX resend that never came left no gap
 
-Found by a model tester of the FIX gateway. Cases: `connectors/rejected-resend-records-no-gap`,
-`connectors/wrong-body-length-drops-report`. A model review of the journal found the release of later reports.
+Found by a model tester of the FIX gateway. A model review of the journal found the release of later reports.
 
 ## Symptom
 

@@ -1,7 +1,6 @@
 # FIX Side codes: a lookup in the gateway raced, and knew no orders
 
-Found by a model tester of [the first fix](fix-side-codes.md) and by that fix's author. Cases: `connectors/copy-with-other-sell-code`,
-`connectors/early-cancel-of-short-sale-never-applies`, `fix/cancel-with-other-sell-code`.
+Found by a model tester of [the first fix](fix-side-codes.md) and by that fix's author.
 
 ## Symptoms and cause
 

@@ -1,7 +1,6 @@
 # Another sell code doubled a FIX fill or stranded its cancel
 
-Found by model testers of the FIX gateway. Cases: `connectors/copy-with-other-sell-code`,
-`connectors/early-cancel-of-short-sale-never-applies`.
+Found by model testers of the FIX gateway.
 
 The log has since taken over the lookups: [fix-side-code-orders.md](fix-side-code-orders.md).
 

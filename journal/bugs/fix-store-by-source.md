@@ -1,7 +1,6 @@
 # The FIX store was not tied to its session
 
-Found by a model tester of the FIX gateway. Cases: `connectors/corrected-source-hides-unbooked`,
-`connectors/replay-uses-other-sessions-settings`, `connectors/report-for-other-firm-booked`.
+Found by a model tester of the FIX gateway.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # Replay and dismissal could lose or restore FIX reports
 
-Leads of model testers of the FIX gateway, without shared cases.
+Leads of model testers of the FIX gateway.
 
 | Fault | Cause | Fix |
 | --- | --- | --- |

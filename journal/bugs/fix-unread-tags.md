@@ -1,6 +1,6 @@
 # The FIX gateway ignored tags that contradicted its booking
 
-Found by a model review of the journal, without a shared case.
+Found by a model review of the journal.
 
 ## Symptom and cause
 

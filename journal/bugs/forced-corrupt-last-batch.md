@@ -1,6 +1,6 @@
 # `force-quorum` accepted a voter whose last batch was corrupt
 
-**Found by** a model fixer, as the remainder of [A loss at the end of the log](lost-log-tail.md), and wrongly listed as impossible to fix.
+**Found by** a model, as the remainder of [A loss at the end of the log](lost-log-tail.md), and wrongly listed as impossible to fix.
 
 **Symptom.** A and B hold an acknowledged fill. All machines lose power, B's last batch is corrupt, and B and C are forced. The fill is gone.
 

@@ -1,6 +1,6 @@
 # A forced majority discarded an entry that another running voter had
 
-**Found by** a model fixer, on rereading [What no rule can fix](forced-corrupt-last-batch.md#what-no-rule-can-fix). It has no shared case; I reproduced
+**Found by** a model, on rereading [What no rule can fix](forced-corrupt-last-batch.md#what-no-rule-can-fix). I reproduced
 it in the consensus tests, not on real processes.
 
 **Symptom.** Of five voters, A, B and C have an acknowledged fill. All lose power, A stays down, and B's disk has lost its last second. The operator forces
@@ -43,5 +43,5 @@ processes resumes. Further identifiers, such as a disk's serial number, only mov
 
 Both lie outside the failure model of the guarantees: an old disk in a forced quorum, and two machines with one replica ID.
 
-A second model fixer reread both arguments and tried two more rules on paper. Probing the original's address fails because the clone has that address. Binding the disk to the boot ID
+A second model reread both arguments and tried two more rules on paper. Probing the original's address fails because the clone has that address. Binding the disk to the boot ID
 refuses every rebooted voter, and the remaining remedy, an empty replacement for the third voter, forms the same second cluster beside the running original.

@@ -1,6 +1,6 @@
 # Three suspected hangs under overload
 
-Model testers reported them as leads, from a machine with a load average of 75 to 100. A model fixer ran each on real processes. None is a hang, and nothing was changed.
+Model testers reported them as leads, from a machine with a load average of 75 to 100. A model ran each on real processes. None is a hang, and nothing was changed.
 
 ## Voters stayed `slow_cpu` for 90 s after a pause
 

@@ -8,7 +8,7 @@ lost fills that `--allow-damaged-log` would have recovered.
 
 **Fix.** A learner repairs its log as a voter does. It requests a checkpoint through its source, and the compaction after that durable
 checkpoint removes the corrupt segment. It now also serves throughout. Tests: `LearnerScenarioTest.learnerKeepsItsIntactEntriesUntilItsCorruptLogIsReplaced`
-and `learnerThatAnotherLearnerFeedsReplacesItsCorruptLog`. Case: `operator/learner-never-repairs-log`.
+and `learnerThatAnotherLearnerFeedsReplacesItsCorruptLog`.
 
 **Rejected by reading.** Rewriting the corrupt blocks in place needs the lost batch boundaries. Dropping only the suffix while the replica runs
 needs a second form of log recovery, because a restart reads through a truncated batch.

@@ -1,6 +1,6 @@
 # A reload after a change of symbol reported booked fills as rejected
 
-Found by a model fixer, while looking for other places with the mistake of `unknown-name-outside-log.md`.
+Found by a model, while looking for other places with the mistake of `unknown-name-outside-log.md`.
 
 ## Symptom
 

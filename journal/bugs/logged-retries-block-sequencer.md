@@ -1,6 +1,6 @@
 # Logged retries blocked the sequencer of every replica
 
-**Found by** a model fixer of the history, by reading; another reproduced it. It has no shared case.
+**Found by** a model of the history, by reading; another reproduced it.
 
 **Symptom.** Three real replicas, with history reads of 15 ms. A client resends 600 old, cancelled fills between 12 new cancels. One run each:
 

@@ -1,6 +1,6 @@
 # One booking with a mistyped year kept every later file on the local disks
 
-**Found by** a model tester of the operator's tools. It has no shared case. It is a regression of [the archive outage's fix](archive-outage.md).
+**Found by** a model tester of the operator's tools. It is a regression of [the archive outage's fix](archive-outage.md).
 
 **Cause.** Every file from the first segment with an open date stayed local. A fill dated 2062 keeps its segment open for decades.
 

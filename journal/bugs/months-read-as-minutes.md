@@ -1,6 +1,6 @@
 # A retention of 6M was six minutes
 
-Found by a model tester of the operator's tools. Cases: `suspected/retention-months-read-as-minutes`.
+Found by a model tester of the operator's tools.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # A split did not affect an older row of marks that were loaded before it
 
-**Found by** a model tester of end of day and risk. No shared case.
+**Found by** a model tester of end of day and risk.
 
 **Symptom.** A file with today's `--as-of` dates one row yesterday, and that instrument's split of today is booked afterwards. 400 shares
 kept the mark 100 until the next load. The other order is refused.

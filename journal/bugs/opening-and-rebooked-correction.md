@@ -1,6 +1,6 @@
 # An opening position repeated a rebooked correction
 
-**Found by** a model fixer, from a lead of an earlier one: that a correction of an open date could move a rebooked fill into a row with an opening.
+**Found by** a model, from a lead of an earlier one: that a correction of an open date could move a rebooked fill into a row with an opening.
 
 **The lead does not happen.** That correction counts from its own date, so the opening does not include it. The result is the same as if the
 fill's date were still open. To show this, a test compares rebooked chains with chains of an open date, in 500 random orders.

@@ -1,6 +1,6 @@
 # An opening position doubled the cash of a retired row
 
-**Found by** a model tester of bookings. Case: `bookings/opening-doubles-retired-cash`.
+**Found by** a model tester of bookings.
 
 **Cause.** `row_has_balance` looked only at the row, which the retirement had removed.
 

@@ -1,6 +1,6 @@
 # Copies of pages exhausted the heap, also at a restart
 
-**Found by** a model review of `../design/memory-budgets.md`, as a suspicion about fills in flight. A model fixer reproduced it, and found a worse form. It has no shared case.
+**Found by** a model review of `../design/memory-budgets.md`, as a suspicion about fills in flight. A model reproduced it, and found a worse form.
 
 **Symptom.** Real replicas with a heap of 1,500 MB, where fills stop at 1,050. Each figure is one run's heap after a collection.
 

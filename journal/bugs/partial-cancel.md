@@ -1,6 +1,6 @@
 # A partial cancel reversed the whole fill
 
-**Found by** a model tester. Case: `suspected/partial-cancel-reverses-whole-fill`.
+**Found by** a model tester.
 
 **Cause.** `Cancel` had no quantity, so CSV and HTTP dropped it.
 

@@ -1,6 +1,6 @@
 # Prices from after a cut gave wrong risk figures
 
-**Found by** model testers of the fixes in `risk-figures-with-status-ok.md`, and the model that wrote them. Related shared cases:
+**Found by** model testers of the fixes in `risk-figures-with-status-ok.md`, and the model that wrote them. Related reproductions:
 `risk-desk/later-split-in-prices-of-old-cut` and `risk-desk/retired-proxy-loses-splits`. The tests are in `PriceHistoryTest`.
 
 | Symptom, with the status `ok` | Cause | Fix | Test |

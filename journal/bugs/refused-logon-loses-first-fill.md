@@ -1,6 +1,6 @@
 # A refused Logon lost the day's first fill
 
-Found by a model tester of the FIX gateway. Cases: `connectors/logon-before-open-loses-first-fill`.
+Found by a model tester of the FIX gateway.
 
 ## Symptom
 

@@ -1,8 +1,7 @@
 # A resend was answered before its client's earlier cancel
 
 Model testers of exactly-once delivery, of load under faults and of the connectors each found it. A file that cancelled a
-booked fill and booked its ID again loaded with exit status 0 and no position. Cases: `exactly-once/resend-overtakes-cancel`,
-`under-load/rebooking-after-cancel-in-second-file`, `connectors/rebooking-of-applied-fill-succeeds`.
+booked fill and booked its ID again loaded with exit status 0 and no position.
 
 **Cause.** `RetryMatcher`, `DuplicateDetector` and `CopyFilter` answer a repeat outside the log. We assumed that an answer from
 committed state is final. Its status is, but its reason depends on the client's unapplied commands.

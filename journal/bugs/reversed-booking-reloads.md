@@ -1,6 +1,6 @@
 # A reversed booking loaded again as a successful duplicate
 
-**Found by** a model tester of the connectors. Case: `connectors/reversed-split-reloads-as-duplicate`.
+**Found by** a model tester of the connectors.
 
 **Cause.** A duplicate had a reason for a cancelled fill, but none for a reversed booking.
 

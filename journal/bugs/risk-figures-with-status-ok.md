@@ -1,6 +1,6 @@
 # Risk reports had wrong figures or inputs with the status `ok`
 
-**Found by** a model tester of the risk desk. The shared cases are in `risk-desk/`; the rows without one were its leads.
+**Found by** a model tester of the risk desk.
 
 | Case or lead | Cause | Fix | Test |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Routine events stopped reports or removed the day's profit
 
-**Found by** model testers of the risk desk and of stalls. The shared cases are in `risk-desk/`.
+**Found by** model testers of the risk desk and of stalls.
 
 | Case or lead | Cause | Fix | Test |
 | --- | --- | --- | --- |

@@ -1,7 +1,6 @@
 # A split was refused, or exhausted the heap, because of other bookings
 
-**Found by** model testers of bookings. Cases: `bookings/late-split-exhausts-heap`, `bookings/split-reversal-too-late`,
-`suspected/cancelled-future-fill-blocks-split`.
+**Found by** model testers of bookings.
 
 **Cause.** The scan kept every amendment of every instrument, ran from the first booking of a later date to the end of
 the log, and limited reversals too.

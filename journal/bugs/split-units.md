@@ -1,8 +1,6 @@
 # A split gave a wrong live quantity after an amendment of another date
 
-**Found by** model testers of bookings, load and determinism. Cases: `bookings/split-ignores-cancel-of-closed-date`,
-`bookings/split-skips-correction-into-opened-row`, `under-load/split-converts-corrected-night-fill`,
-`suspected/split-misreads-early-amendment`, `suspected/second-expiry-delivers-unconverted-units`.
+**Found by** model testers of bookings, load and determinism.
 
 **Cause.** A split finds the quantity in the new units by scanning the dates from its ex-date. An amendment dated before
 its fill escaped that scan, and the scan guessed units dates by following IDs. A split also skipped every row with a later

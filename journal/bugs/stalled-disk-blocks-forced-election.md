@@ -1,6 +1,6 @@
 # A stalled disk blocked the election after `force-quorum`
 
-**Found by** a model tester of consensus, as a lead that forced members might conflict with [the replacement of a stalled leader](blocked-leader.md). A model fixer reproduced it.
+**Found by** a model tester of consensus, as a lead that forced members might conflict with [the replacement of a stalled leader](blocked-leader.md). A model reproduced it.
 
 **Symptom.** Five real voters are forced beside their live leader, and nothing commits afterwards. The leader's disk hangs, all links fail for 4 s, and a fill arrives meanwhile.
 When the links return, the four healthy voters elect nobody for the 30 s of the test. Without `force-quorum` the next fill takes 1.1 s.

@@ -1,8 +1,6 @@
 # The positions by trade date were ones that the firm never held
 
-**Found by** model testers of bookings and risk. Cases: `bookings/backdated-cancel-invents-position`,
-`bookings/trade-date-view-misses-split`, `suspected/expiry-leaves-position-in-trade-date-view`,
-`risk-desk/next-day-split-reversal-divides-close`.
+**Found by** model testers of bookings and risk.
 
 **Cause.** An amendment negated the chain's live contents under its own date, and a split or expiry changed the live row
 under its own date, although later-dated bookings had made those.

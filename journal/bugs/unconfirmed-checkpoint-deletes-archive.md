@@ -1,6 +1,6 @@
 # An unconfirmed checkpoint deleted files from the shared archive
 
-A model reader of the project's notes listed it as a suspected loss. It has no shared case, and was not shown on real processes.
+A model review of the journal listed it as a suspected loss. It was not shown on real processes.
 
 **Cause.** `ColdFiles` deleted from the archive as soon as this replica had written or loaded a checkpoint. A replica that has diverged
 learns that only when two other checksums agree. By then it could have deleted the only copy of history that the cluster retains.

@@ -1,6 +1,6 @@
 # A wrong version 1 history file was loaded while no peer answered
 
-A model reader found it in [A lost log segment](../design/lost-log-segment.md). It has no shared case.
+A model reader found it in [A lost log segment](../design/lost-log-segment.md).
 
 **Cause.** The first load compared the files with the peers' once, and went on without an answer.
 

@@ -1,6 +1,6 @@
 # Three kinds of skipped FIX messages left no gap
 
-Found by a model tester of the FIX gateway. Cases: `connectors/restart-with-tag-789-loses-fills`, `connectors/single-gap-fill-records-no-gap`, `connectors/manual-reset-records-no-gap`.
+Found by a model tester of the FIX gateway.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # A restart relied on names that were not durable
 
-**Found by** a model fixer, by reading. It has no shared case, and no loss was shown on real processes.
+**Found by** a model, by reading. No loss was shown on real processes.
 
 **Cause.** A process that is killed between creating or renaming a file and syncing its directory leaves a visible name. The next process found the name and skipped
 the sync, so a later power loss could remove, for example, the log's directory. Journaling file systems usually hide this.

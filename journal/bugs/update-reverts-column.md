@@ -1,6 +1,6 @@
 # An update of one column reverted another
 
-**Found by** a model tester of the connectors. Case: `connectors/update-reverts-other-column`.
+**Found by** a model tester of the connectors.
 
 **Symptom.** Two overlapping `load accounts` or `load instruments` both exited with 0, and the slower one restored the
 column that the other had changed.

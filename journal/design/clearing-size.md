@@ -204,7 +204,7 @@ After the restart, a `load accounts` of one row ended only at 65 s, because it r
 1. The leader has 10 to 40% of headroom, depending on its machine; see [sequencer-cpu](sequencer-cpu.md). That decides the acknowledgement p99, the burst and half of a snapshot.
 2. For downloads and risk reports, the slowest workers' machine. Its slices cannot move, because the product has no scheduler.
 
-## The brief's size, unsharded
+## The main job's size, unsharded
 
 Commit 2346daf9, whose cuts have format 2, alternating with 4d49d120; 30 s and 20 cuts each, all verified.
 

@@ -44,7 +44,7 @@ The two changes were timed together. Their shares are from profiles on a busy ma
 The product is now 45% of the pass. The wall time exceeded an eighth of the CPU time by 0.25 s, the time of the largest account on one thread, so the product of a long account is now summed in parallel segments.
 The report has a pool of its own, because the common pool also applies the live books' changes.
 
-## The brief's size
+## The main job's size
 
 `benchmarks/risk/at-peak`: 2 million rows, 40,000 accounts, 12,000 instruments, `risk watch` on 8 cores, and the cluster, 250,000 fills/s and new marks on the other 24.
 

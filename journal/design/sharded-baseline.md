@@ -34,7 +34,7 @@ Run 3, from the request; the median of 20 cuts. With 6 servers and 4 workers, 90
 
 - **The machine is busy; nothing waits for coordination or a disk.** The last servers are last because they got fewer cores, and nobody
   waits for them: a third copy only confirms. Shard servers use 6.6 core-seconds per cut where the limit is 2.4 with their half of TCP.
-- **Fills are disturbed, so this cut time does not yet count.** The p99 after a request is 24 to 51 ms, against 1.5 to 3 at the brief's size.
+- **Fills are disturbed, so this cut time does not yet count.** The p99 after a request is 24 to 51 ms, against 1.5 to 3 at the main job's size.
   The render threads already run at low priority. No control run without cuts was made at this size.
 - The first three cuts of each run are slow (471 to 1,478). I suspect page faults while the kept cuts grow to their limit; not profiled.
 - A voter is resident with 4.0 to 4.4 GB (accounts, the ID index and caches), and a shard server with about 7 GB.
@@ -93,7 +93,7 @@ rounds a few minutes earlier. The cut takes about twice that; the target is 1.5 
 2. Profile the shard servers' other 4 core-seconds per cut. The render alone measures 10 ns per row, which is 3 of the 6.6.
 3. Touch the memory of kept cuts at start-up, if it is the cause of the slow first cuts.
 
-## The brief's size, unsharded
+## The main job's size, unsharded
 
 Commit 8b586290 alternating with 4d49d120, 40 s each, all verified. The host was noisy, and latency follows the time that the virtual CPUs waited for it.
 

@@ -71,19 +71,19 @@ class LastBatchScenarioTest {
 
     /** Commits a fill without the last follower, stops the leader, and overwrites the first follower's copy. */
     private Fill overwriteLastBatch(byte value, Duration idleTime) {
-        SimulatedReplica victim = scenario.followers.get(0);
-        victim.restart();
+        SimulatedReplica damagedVoter = scenario.followers.get(0);
+        damagedVoter.restart();
         scenario.cluster.awaitHealthyReplicas();
         scenario.commitFills(1);
         scenario.cluster.isolateReplicas(List.of(scenario.followers.get(scenario.followers.size() - 1)));
         scenario.cluster.runFor(Duration.ofMillis(1100));
-        MemoryDirectory earlierDisk = victim.getDisk().copyImage();
+        MemoryDirectory earlierDisk = damagedVoter.getDisk().copyImage();
         Fill fill = scenario.commitFills(1).get(0);
         scenario.cluster.runFor(idleTime.plusMillis(20));
         scenario.cluster.getReplicas().forEach(SimulatedReplica::losePower);
         scenario.cluster.getNetwork().healPartition();
 
-        assertThat(overwriteChangedBlocks(victim, earlierDisk, value)).isOne();
+        assertThat(overwriteChangedBlocks(damagedVoter, earlierDisk, value)).isOne();
         rebootFollowers();
         return fill;
     }

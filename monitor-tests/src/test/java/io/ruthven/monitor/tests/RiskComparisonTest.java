@@ -62,7 +62,7 @@ class RiskComparisonTest {
     @ValueSource(ints = {0, 3})
     void monitorEqualsRiskThroughEveryKindOfChange(int shardCount) throws Exception {
         startCluster(shardCount);
-        trade();
+        submitAndCompare();
 
         book.defineInstrument();
         assertThat(compareAtRest().at("/firm/profit").isNull())
@@ -79,7 +79,7 @@ class RiskComparisonTest {
             cluster.runJson(
                     "eod", "--trade-date", book.tradeDate, "--output-directory", endOfDayDirectory, "--confirm");
             book.startNextDate();
-            assertThat(trade().at("/firm/profit_since_eod").isNull()).isFalse();
+            assertThat(submitAndCompare().at("/firm/profit_since_eod").isNull()).isFalse();
         }
         assertThat(monitor.getJson(GROUPS).toString()).contains("CASH.").doesNotContain("S7");
         book.reverseBooking(book.bookOpening());
@@ -93,14 +93,14 @@ class RiskComparisonTest {
                     .getReplica(cluster.getCluster().getShardIds().get(0))
                     .kill();
         }
-        trade();
+        submitAndCompare();
 
         monitor.close();
         book.submitCommands(100);
         monitor = startMonitor();
         book.splitInstrument(4, 2);
         book.startNextDate();
-        assertThat(trade().at("/firm/profit_since_eod").isNull()).isFalse();
+        assertThat(submitAndCompare().at("/firm/profit_since_eod").isNull()).isFalse();
 
         assertThat(comparedStatuses).containsExactlyInAnyOrder("ok", "warning", "breach", "unknown");
         assertThat(book.appliedTypes).contains(Cancel.class, Correction.class, Transfer.class, Adjustment.class);
@@ -186,7 +186,7 @@ class RiskComparisonTest {
         return limits.toString();
     }
 
-    private JsonNode trade() {
+    private JsonNode submitAndCompare() {
         book.submitCommands(200);
         return compareAtRest();
     }

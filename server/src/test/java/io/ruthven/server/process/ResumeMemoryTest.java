@@ -28,12 +28,12 @@ class ResumeMemoryTest {
     void recordLastsAsLongAsItsDataDirectory(@TempDir Path kept, @TempDir Path deleted) throws IOException {
         ResumeMemory.mapFile(kept, 1).put(0, (byte) 1);
         ResumeMemory.mapFile(deleted, 1).put(0, (byte) 2);
-        Path orphan = ResumeMemory.getPath(deleted, 1);
-        assertThat(orphan).exists();
+        Path staleRecord = ResumeMemory.getPath(deleted, 1);
+        assertThat(staleRecord).exists();
         Files.delete(deleted);
 
         assertThat(ResumeMemory.mapFile(kept, 1).get(0)).isOne();
-        assertThat(orphan).doesNotExist();
+        assertThat(staleRecord).doesNotExist();
     }
 
     @Test
