@@ -146,7 +146,8 @@ class Transport:
         if body is None:
             connection.request("GET", url, headers=self.config.headers)
         else:
-            connection.request("POST", url, body.contents, {**self.config.headers, "Content-Type": body.media_type})
+            headers = {**self.config.headers, "Content-Type": body.media_type, "Ruthven-Max-Cut-Format": "2"}
+            connection.request("POST", url, body.contents, headers)
         response = connection.getresponse()
         contents = response.read()
         if response.status == HTTPStatus.OK:

@@ -123,8 +123,13 @@ final class ApiCall implements AutoCloseable {
         return runParser(() -> JsonFields.parseObject(body, "body").checkNames(fieldNames));
     }
 
+    /** Returns an empty string for a missing header. */
+    String getRequestHeader(String name) {
+        return exchange.getRequestHeader(name);
+    }
+
     boolean hasMediaType(String mediaType) {
-        return exchange.getRequestHeader("Content-Type")
+        return getRequestHeader("Content-Type")
                 .toLowerCase(Locale.ROOT)
                 .startsWith(mediaType);
     }
@@ -193,16 +198,20 @@ final class ApiCall implements AutoCloseable {
             try {
                 return local.get();
             } catch (ApiException e) {
-                if (!e.hasCode(ErrorCode.FAILED_PRECONDITION)
-                        || !SliceMap.decode(new ByteReader(
-                                        runQuery(new Query.SliceMap()).fragment()))
-                                .isSharded()) {
+                if (!e.hasCode(ErrorCode.FAILED_PRECONDITION) || !isSharded()) {
                     throw e;
                 }
-                relay.setSharded();
             }
         }
         return relayed.get();
+    }
+
+    boolean isSharded() {
+        if (!relay.isSharded()
+                && SliceMap.decode(new ByteReader(runQuery(new Query.SliceMap()).fragment())).isSharded()) {
+            relay.setSharded();
+        }
+        return relay.isSharded();
     }
 
     /** Runs {@code operation} if the principal may send {@code query}, at or after this replica's read index. */

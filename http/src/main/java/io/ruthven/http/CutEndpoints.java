@@ -1,5 +1,7 @@
 package io.ruthven.http;
 
+import java.util.Iterator;
+import io.ruthven.protocol.command.Reason;
 import io.ruthven.client.HistoryToken;
 import io.ruthven.csv.json.JsonFields;
 import io.ruthven.protocol.ByteReader;
@@ -37,6 +39,12 @@ import org.jspecify.annotations.Nullable;
 /** Cut creation, listing and download. */
 final class CutEndpoints {
     static final String MEDIA_TYPE = "application/octet-stream";
+
+    /** With the value 2, a client states that it reads that format. Unlike {@code cut_format}, any release accepts it. */
+    private static final String MAX_FORMAT_HEADER = "Ruthven-Max-Cut-Format";
+
+    /** The default format may change between a request and its retry, or between its selection and the log. */
+    private static final Set<Reason> FORMAT_REFUSALS = Set.of(Reason.CONTENTS_DIFFER, Reason.CUT_FORMAT_2_REQUIRED);
 
     private static final int MAX_BODY_BYTES = 4096;
     private static final int MAX_CONCURRENT_DOWNLOADS = 32;
@@ -80,8 +88,7 @@ final class CutEndpoints {
                 Set.of("request_id", "marks_version", "at_position", "at_time", "cut_format"), MAX_BODY_BYTES);
         String requestId =
                 body.findText("request_id").orElseGet(() -> UUID.randomUUID().toString());
-        Command command = createCommand(call, body, requestId);
-        long position = submitCut(call, requestId, command);
+        long position = submitCut(call, requestId, createCommands(call, body, requestId));
         CutManifest manifest = findManifest(call, position);
         if (manifest == null) {
             CutRoot root = fetchRoot(call, position);
@@ -98,10 +105,14 @@ final class CutEndpoints {
         }
     }
 
-    /** Returns the position of the cut. */
-    static long submitCut(ApiCall call, String requestId, Command command) {
-        Result result = Result.decode(new ByteReader(
-                call.submitCommands(ClientSequence.NONE, command.toBytes()).results()));
+    /** Submits one of {@code alternatives} after the other while its format is refused. Returns the position of the cut. */
+    static long submitCut(ApiCall call, String requestId, List<Command> alternatives) {
+        Iterator<Command> commands = alternatives.iterator();
+        Result result;
+        do {
+            result = Result.decode(new ByteReader(
+                    call.submitCommands(ClientSequence.NONE, commands.next().toBytes()).results()));
+        } while (FORMAT_REFUSALS.contains(result.reason()) && commands.hasNext());
         if (!result.isSuccess()) {
             throw new ApiException(
                     ErrorCode.FAILED_PRECONDITION,
@@ -111,39 +122,44 @@ final class CutEndpoints {
         return result.position();
     }
 
-    private static Command createCommand(ApiCall call, JsonFields body, String requestId) {
+    /** Returns the command in each acceptable format, the preferred one first. */
+    private static List<Command> createCommands(ApiCall call, JsonFields body, String requestId) {
         Optional<String> marksVersion = body.findText("marks_version").filter(name -> !name.isEmpty());
         Optional<String> position = body.findText("at_position");
         Optional<String> time = body.findText("at_time");
         if (Stream.of(marksVersion, position, time).filter(Optional::isPresent).count() > 1) {
             throw body.createError("at_position, at_time and marks_version exclude each other");
         }
-        boolean isFormat2 = switch (body.findText("cut_format").orElse("")) {
-            case "" ->
-                call.getRelay().hasShardServers()
-                        || Feature.CUT_FORMAT_2.isActiveIn(call.getStatus().stateMachineVersion());
-            case "1" -> false;
-            case "2" -> true;
+        List<Integer> formats = switch (body.findText("cut_format").orElse("")) {
+            case "" -> prefersFormat2(call) ? List.of(2, 1) : List.of(1, 2);
+            case "1" -> List.of(1);
+            case "2" -> List.of(2);
             default -> throw body.createError("cut_format must be 1 or 2");
         };
         try {
-            if (time.isPresent()) {
-                return new CreatePastCut(
-                        requestId,
-                        findPosition(call, EpochMicros.parseTime(time.get()).toInstant()),
-                        isFormat2);
-            }
-            return position.isPresent()
-                    ? new CreatePastCut(requestId, Long.parseLong(position.get()), isFormat2)
-                    : new CreateCut(
-                            requestId,
-                            marksVersion.orElse(""),
-                            isFormat2 ? CutRoot.FORMAT_VERSION : CreateCut.FORMAT_VERSION);
+            Optional<Long> pastPosition = time.map(text -> findPosition(call, EpochMicros.parseTime(text).toInstant()))
+                    .or(() -> position.map(Long::parseLong));
+            return formats.stream()
+                    .<Command>map(format -> pastPosition.isPresent()
+                            ? new CreatePastCut(requestId, pastPosition.get(), format == CutRoot.FORMAT_VERSION)
+                            : new CreateCut(requestId, marksVersion.orElse(""), format))
+                    .toList();
         } catch (NumberFormatException e) {
             throw body.createError("at_position '" + position.orElse("") + "' is not an integer");
         } catch (IllegalArgumentException e) {
             throw body.createError(String.valueOf(e.getMessage()));
         }
+    }
+
+    /** Any other client gets format 1, which every reader knows, unless that cannot hold the cut. */
+    private static boolean prefersFormat2(ApiCall call) {
+        boolean isActive = Feature.CUT_FORMAT_2.isActiveIn(call.getStatus().stateMachineVersion());
+        return (isActive && (call.getRequestHeader(MAX_FORMAT_HEADER).equals("2") || hasAttributes(call)))
+                || (call.getRelay().hasShardServers() && call.isSharded());
+    }
+
+    private static boolean hasAttributes(ApiCall call) {
+        return new ByteReader(call.runQuery(Query.Table.ATTRIBUTE_NAMES).fragment()).readVarLong() > 0;
     }
 
     private static long findPosition(ApiCall call, Instant time) {

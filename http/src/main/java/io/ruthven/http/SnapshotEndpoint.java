@@ -46,7 +46,7 @@ final class SnapshotEndpoint {
         } catch (IllegalArgumentException e) {
             throw body.createError(String.valueOf(e.getMessage()));
         }
-        long position = CutEndpoints.submitCut(call, requestId, command);
+        long position = CutEndpoints.submitCut(call, requestId, List.of(command));
         AgreedSummary summary = LocalSession.awaitResult(call.getRelay().startCall(call.verifyHistory(), client -> {
             PieceClient pieces = client.getCutClient().getPieceClient();
             return pieces.pollSummary(

@@ -308,6 +308,7 @@ paths:
     post:
       summary: Takes a cut and waits until two replicas agree on its checksum
       parameters:
+        - {name: Ruthven-Max-Cut-Format, in: header, schema: {type: integer, enum: [1, 2]}, description: The highest format that the client reads.}
         - $ref: "#/components/parameters/ClusterId"
         - $ref: "#/components/parameters/MinPosition"
         - $ref: "#/components/parameters/MinTerm"
@@ -323,7 +324,7 @@ paths:
                 marks_version: {type: string, description: The latest by default.}
                 at_position: {type: integer, description: Takes a past cut. Excludes marks_version and at_time.}
                 at_time: {type: string, format: date-time, description: Takes a past cut at this time.}
-                cut_format: {type: integer, enum: [1, 2], description: 2 by default. A past cut keeps the format that its position has.}
+                cut_format: {type: integer, enum: [1, 2], description: "By default 2 if the cluster has shard servers or attributes, or with Ruthven-Max-Cut-Format, and otherwise 1. A past cut keeps the format that its position has."}
       responses:
         "200":
           description: The confirmed cut

@@ -306,6 +306,16 @@ class HttpApiTest {
     }
 
     @Test
+    void retryWithoutAFormatReturnsTheCutOfEitherFormat() throws Exception {
+        for (int format = 1; format <= 2; format++) {
+            String requestId = "{\"request_id\": \"format-" + format + "\"";
+            JsonNode created = reader.postJson(1, "/v1/cuts", requestId + ", \"cut_format\": " + format + "}").getJson();
+
+            assertThat(reader.postJson(2, "/v1/cuts", requestId + "}").getJson()).isEqualTo(created);
+        }
+    }
+
+    @Test
     void setsAttributesThatTheNextCutHas() throws Exception {
         Curl administrator = cluster.issueCredential(new Principal("attributes", Role.ADMINISTRATOR));
         String body = """
