@@ -31,8 +31,9 @@ import picocli.CommandLine.Parameters;
 /** {@code ruthven shard}. */
 @Command(
         name = "shard",
-        description = "Add, drain and rewind shard servers, and checkpoint their slices.",
+        description = "Migrate to shard servers, add, drain and rewind them, and checkpoint their slices.",
         subcommands = {
+            MigrateCommand.class,
             ShardCommand.Add.class,
             ShardCommand.Drain.class,
             ShardCommand.TakeCheckpoint.class,
@@ -69,7 +70,7 @@ public final class ShardCommand {
         protected ExitStatus runCommand() throws IOException {
             ClusterProperties properties = ClusterProperties.readFile(configFile);
             if (properties.topology().shards().isEmpty()) {
-                throw new UsageException(configFile + " has no shard servers; only a new cluster can be sharded");
+                throw new UsageException(configFile + " has no shard servers; run 'shard migrate configure' for the first ones");
             }
             int shardId = id != null ? id : LearnerRegistration.findNextId(configFile);
             try {

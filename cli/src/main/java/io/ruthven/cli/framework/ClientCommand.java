@@ -1,5 +1,6 @@
 package io.ruthven.cli.framework;
 
+import java.nio.file.Path;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.command.Result;
 import java.time.Duration;
@@ -21,6 +22,10 @@ public abstract class ClientCommand extends BaseCommand {
 
     protected final Duration getTimeout() {
         return clientOptions.getTimeout();
+    }
+
+    protected final Path getConfigFile() {
+        return clientOptions.getConfigFile();
     }
 
     /** Prints {@code details} and the result of one log command, and returns the matching exit status. */

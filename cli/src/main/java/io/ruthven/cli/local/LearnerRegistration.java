@@ -95,7 +95,7 @@ public final class LearnerRegistration {
                 .collect(Collectors.joining("\n", "", "\n"));
     }
 
-    private static String appendLines(Path configFile, String lines) throws IOException {
+    static String appendLines(Path configFile, String lines) throws IOException {
         return Files.readString(configFile).stripTrailing() + "\n" + lines + "\n";
     }
 

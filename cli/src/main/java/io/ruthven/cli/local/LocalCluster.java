@@ -1,5 +1,6 @@
 package io.ruthven.cli.local;
 
+import io.ruthven.protocol.slice.Slices;
 import io.ruthven.cli.framework.CommandFailedException;
 import io.ruthven.cli.framework.Polling;
 import io.ruthven.cli.framework.UsageException;
@@ -38,6 +39,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Path configFile;
     private final ClusterProperties properties;
     private final List<LocalReplica> replicas;
+    private final ServerCommandLine commandLine;
 
     private LocalCluster(Path directory, ServerCommandLine commandLine) throws IOException {
         if (!existsIn(directory)) {
@@ -46,6 +48,7 @@ public final class LocalCluster implements AutoCloseable {
         }
         Path file = directory.toRealPath().resolve(ClusterInitializer.CONFIG_FILE_NAME);
         configFile = file;
+        this.commandLine = commandLine;
         properties = ClusterProperties.readFile(file);
         replicas = properties.listAllReplicas().stream()
                 .map(replica -> new LocalReplica(
@@ -69,12 +72,7 @@ public final class LocalCluster implements AutoCloseable {
         int replicaCount = voterCount + settings.learnerCount();
         List<ReplicaAddress> addresses =
                 LoopbackPorts.assignAddresses(replicaCount + settings.shardCount(), settings.basePort());
-        ShardTopology topology = ShardTopology.withDefaultDomains(
-                addresses.stream()
-                        .skip(replicaCount)
-                        .map(shard -> new ReplicaAddress(shard.id(), shard.address(), null))
-                        .toList(),
-                settings.sliceCount());
+        ShardTopology topology = createTopology(addresses, replicaCount + 1, settings.sliceCount());
         Path configFile = ClusterInitializer.createCluster(
                 directory, addresses.subList(0, voterCount), topology, settings.tls(), settings.serverSettings());
         for (ReplicaAddress address : addresses.subList(voterCount, replicaCount)) {
@@ -148,6 +146,35 @@ public final class LocalCluster implements AutoCloseable {
                 properties.principal(),
                 serverSettings);
         Files.writeString(getReplica(replicaId).getOwnConfigFile(), overridden.formatText());
+    }
+
+    /** Configures shard servers on the ports after the replicas', and returns the cluster with them. They do not run yet. */
+    public LocalCluster addShards(int shardCount, int sliceCount) throws IOException {
+        int firstId = ShardRegistration.findFirstId(configFile);
+        ReplicaAddress voter = properties.replicas().get(0);
+        int basePort = voter.address().getPort() - voter.id() + 1;
+        if (shardCount < Slices.COPY_COUNT || firstId + shardCount - 1 > LoopbackPorts.MAX_SERVER_COUNT) {
+            throw new UsageException("--shards must be from " + Slices.COPY_COUNT + " to "
+                    + (LoopbackPorts.MAX_SERVER_COUNT - firstId + 1) + ", not " + shardCount);
+        }
+        try {
+            ShardRegistration.addShards(
+                    configFile,
+                    createTopology(LoopbackPorts.assignAddresses(firstId + shardCount - 1, basePort), firstId, sliceCount),
+                    List.of());
+        } catch (IllegalArgumentException e) {
+            throw new UsageException("--slices: " + e.getMessage());
+        }
+        return new LocalCluster(configFile.resolveSibling("."), commandLine);
+    }
+
+    private static ShardTopology createTopology(List<ReplicaAddress> addresses, int firstShardId, int sliceCount) {
+        return ShardTopology.withDefaultDomains(
+                addresses.stream()
+                        .skip(firstShardId - 1)
+                        .map(shard -> new ReplicaAddress(shard.id(), shard.address(), null))
+                        .toList(),
+                sliceCount);
     }
 
     /**

@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "local",
         description = "Run a cluster on this machine.",
-        subcommands = {LocalCommand.Start.class, LocalCommand.Stop.class, LocalCommand.Restart.class})
+        subcommands = {LocalCommand.Start.class, LocalCommand.Stop.class, LocalCommand.Restart.class, LocalCommand.AddShards.class})
 public final class LocalCommand {
     abstract static class DirectoryCommand extends BaseCommand {
         @Option(names = "--directory", required = true, paramLabel = "DIR", description = "The cluster's directory.")
@@ -144,7 +144,7 @@ public final class LocalCommand {
                             || (sliceCount != null && sliceCount != existing.sliceCount()))) {
                 throw new UsageException("--shards and --slices cannot change an existing cluster, and " + directory
                         + " has " + existing.shards().size() + " shard servers and a slice count of "
-                        + existing.sliceCount());
+                        + existing.sliceCount() + (existing.shards().isEmpty() ? "; run 'local add-shards' to migrate it" : ""));
             }
         }
 
@@ -159,6 +159,27 @@ public final class LocalCommand {
                 printMessage("--replicas, --learners, --base-port, --tls and --set apply on first use only; using "
                         + cluster.getConfigFile());
             }
+        }
+    }
+
+    @Command(
+            name = "add-shards",
+            description = "Configure and start shard servers for an unsharded cluster. Then run 'shard migrate start'.")
+    static final class AddShards extends DirectoryCommand {
+        @Option(names = "--shards", required = true, paramLabel = "K", description = "The number of servers (3 or more).")
+        private int shardCount;
+
+        @Option(
+                names = "--slices",
+                paramLabel = "N",
+                description = "Divide the accounts into N slices, a power of two from 2 (default: 256).")
+        private int sliceCount = ShardTopology.DEFAULT_SLICE_COUNT;
+
+        @Override
+        protected ExitStatus runCommand() throws IOException {
+            LocalCluster cluster = LocalCluster.open(directory).addShards(shardCount, sliceCount);
+            cluster.start();
+            return printReplicas(cluster);
         }
     }
 

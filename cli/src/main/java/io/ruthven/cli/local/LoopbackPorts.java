@@ -19,6 +19,10 @@ import java.util.stream.IntStream;
 final class LoopbackPorts {
     private static final String HOST = "127.0.0.1";
     private static final int HTTP_OFFSET = 50;
+
+    /** The port of a further server would be one for HTTP. */
+    static final int MAX_SERVER_COUNT = HTTP_OFFSET;
+
     private static final int PORTS_PER_CLUSTER = 100;
     private static final int MIN_FREE_BASE_PORT = 10_000;
     private static final int MAX_FREE_BASE_PORT = 65_536 - PORTS_PER_CLUSTER;

@@ -1,5 +1,6 @@
 package io.ruthven.cli.security;
 
+import io.ruthven.cli.local.ShardRegistration;
 import io.ruthven.cli.framework.BaseCommand;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
@@ -65,7 +66,7 @@ public final class InitCommand extends BaseCommand {
     @Override
     protected ExitStatus runCommand() throws IOException {
         List<ReplicaAddress> replicas = parseReplicas();
-        ShardTopology topology = parseTopology(replicas);
+        ShardTopology topology = ShardRegistration.parseTopology(shardAddresses, sliceCount, replicas.size() + 1, replicas);
         Path configFile = authorityFile == null
                 ? ClusterInitializer.createCluster(directory, replicas, topology, tls, Map.of())
                 : ClusterInitializer.createClusterWithAuthority(directory, replicas, topology, authorityFile);
@@ -77,34 +78,6 @@ public final class InitCommand extends BaseCommand {
                         properties.resolveCredentials(configFile).path())
                 .put("tls", properties.tls()));
         return ExitStatus.SUCCESS;
-    }
-
-    private ShardTopology parseTopology(List<ReplicaAddress> replicas) {
-        Set<InetSocketAddress> used = new HashSet<>();
-        replicas.forEach(replica -> Collections.addAll(used, replica.address(), replica.httpAddress()));
-        List<ShardAddress> shards = new ArrayList<>();
-        try {
-            for (String text : shardAddresses) {
-                String[] fields = text.strip().split("@", -1);
-                if (fields.length != 2) {
-                    throw new IllegalArgumentException("expected host:port@failure-domain, found '" + text + "'");
-                }
-                InetSocketAddress address = ReplicaAddress.parseAddress(fields[0]);
-                if (!used.add(address)) {
-                    throw new IllegalArgumentException(fields[0] + " is used by another server");
-                }
-                String[] location = fields[1].split("/", 2);
-                String site = location.length == 2 ? location[0] : LearnerAddress.DEFAULT_SITE;
-                shards.add(new ShardAddress(
-                        new ReplicaAddress(replicas.size() + shards.size() + 1, address, null, site),
-                        location[location.length - 1]));
-            }
-            return new ShardTopology(
-                    shards,
-                    Objects.requireNonNullElse(sliceCount, shards.isEmpty() ? 1 : ShardTopology.DEFAULT_SLICE_COUNT));
-        } catch (IllegalArgumentException e) {
-            throw new UsageException("--shard-addresses and --slices: " + e.getMessage());
-        }
     }
 
     private List<ReplicaAddress> parseReplicas() {

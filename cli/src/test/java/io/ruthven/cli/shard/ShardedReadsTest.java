@@ -40,8 +40,6 @@ class ShardedReadsTest {
     private static final int ACCOUNT_COUNT = 30_000;
 
     private static final int LEARNER_ID = 2;
-    private static final HttpClient HTTP =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
     @TempDir
     static Path directory;
@@ -220,17 +218,8 @@ class ShardedReadsTest {
     /** Sends a POST unless {@code body} is empty. */
     private static HttpResponse<byte[]> sendRequest(
             ClusterFixture cluster, int replicaId, boolean isGateway, String path, String body) {
-        ClusterConfig config = ClusterConfig.load(
-                isGateway ? getGatewayConfig(cluster) : cluster.getCluster().getConfigFile());
-        InetSocketAddress address =
-                ClusterConfig.load(cluster.getCluster().getConfigFile()).getHttpAddress(replicaId);
-        HttpRequest request = HttpRequest.newBuilder(
-                        URI.create("http://" + ReplicaAddress.formatAddress(address) + path))
-                .header("Authorization", "Bearer " + config.getToken().secret())
-                .header("Content-Type", "application/json")
-                .method(body.isEmpty() ? "GET" : "POST", HttpRequest.BodyPublishers.ofString(body))
-                .build();
-        return HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()).join();
+        return cluster.sendHttpRequest(
+                replicaId, isGateway ? getGatewayConfig(cluster) : cluster.getCluster().getConfigFile(), path, body);
     }
 
     private static Path getGatewayConfig(ClusterFixture cluster) {

@@ -1,5 +1,12 @@
 package io.ruthven.cli.testing;
 
+import java.net.URI;
+import java.net.InetSocketAddress;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.cli.local.LocalCluster;
 import io.ruthven.cli.local.LocalClusterSettings;
 import java.io.IOException;
@@ -11,8 +18,11 @@ import tools.jackson.databind.JsonNode;
 
 /** A running cluster of real replica processes, and {@code ruthven} commands against it. */
 public final class ClusterFixture implements AutoCloseable {
+    private static final HttpClient HTTP =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
     private final Path directory;
-    private final LocalCluster cluster;
+    private LocalCluster cluster;
 
     private ClusterFixture(Path directory, LocalCluster cluster) {
         this.directory = directory;
@@ -41,6 +51,12 @@ public final class ClusterFixture implements AutoCloseable {
         return cluster;
     }
 
+    /** Configures and starts the shard servers of a migration. */
+    public void addShards(int shardCount, int sliceCount) throws IOException {
+        cluster = cluster.addShards(shardCount, sliceCount);
+        cluster.start();
+    }
+
     /** Runs a client command with this cluster's {@code --config}. */
     public CommandResult runCommand(Object... arguments) {
         return CommandResult.runCommand(appendArguments(arguments, "--config", cluster.getConfigFile()));
@@ -51,6 +67,18 @@ public final class ClusterFixture implements AutoCloseable {
         return runCommand(appendArguments(arguments, "--json"))
                 .assertExitStatus(0)
                 .getJson();
+    }
+
+    /** Sends a request with the token of {@code configFile}, as a POST unless {@code body} is empty. */
+    public HttpResponse<byte[]> sendHttpRequest(int replicaId, Path configFile, String path, String body) {
+        InetSocketAddress address = ClusterConfig.load(cluster.getConfigFile()).getHttpAddress(replicaId);
+        HttpRequest request = HttpRequest.newBuilder(
+                        URI.create("http://" + ReplicaAddress.formatAddress(address) + path))
+                .header("Authorization", "Bearer " + ClusterConfig.load(configFile).getToken().secret())
+                .header("Content-Type", "application/json")
+                .method(body.isEmpty() ? "GET" : "POST", HttpRequest.BodyPublishers.ofString(body))
+                .build();
+        return HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()).join();
     }
 
     /** Runs {@code load KIND FILE --json} on a new file with the given contents. */
