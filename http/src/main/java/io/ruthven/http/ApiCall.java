@@ -129,9 +129,7 @@ final class ApiCall implements AutoCloseable {
     }
 
     boolean hasMediaType(String mediaType) {
-        return getRequestHeader("Content-Type")
-                .toLowerCase(Locale.ROOT)
-                .startsWith(mediaType);
+        return getRequestHeader("Content-Type").toLowerCase(Locale.ROOT).startsWith(mediaType);
     }
 
     /** Limits how many requests compute at once. */
@@ -208,7 +206,8 @@ final class ApiCall implements AutoCloseable {
 
     boolean isSharded() {
         if (!relay.isSharded()
-                && SliceMap.decode(new ByteReader(runQuery(new Query.SliceMap()).fragment())).isSharded()) {
+                && SliceMap.decode(new ByteReader(runQuery(new Query.SliceMap()).fragment()))
+                        .isSharded()) {
             relay.setSharded();
         }
         return relay.isSharded();

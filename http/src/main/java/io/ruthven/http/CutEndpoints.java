@@ -1,7 +1,5 @@
 package io.ruthven.http;
 
-import java.util.Iterator;
-import io.ruthven.protocol.command.Reason;
 import io.ruthven.client.HistoryToken;
 import io.ruthven.csv.json.JsonFields;
 import io.ruthven.protocol.ByteReader;
@@ -14,6 +12,7 @@ import io.ruthven.protocol.command.CreatePastCut;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.CutPage;
 import io.ruthven.protocol.command.Feature;
+import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.cut.CutManifest;
 import io.ruthven.protocol.cut.CutRoot;
@@ -28,6 +27,7 @@ import io.ruthven.protocol.wire.Watermark;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -111,7 +111,8 @@ final class CutEndpoints {
         Result result;
         do {
             result = Result.decode(new ByteReader(
-                    call.submitCommands(ClientSequence.NONE, commands.next().toBytes()).results()));
+                    call.submitCommands(ClientSequence.NONE, commands.next().toBytes())
+                            .results()));
         } while (FORMAT_REFUSALS.contains(result.reason()) && commands.hasNext());
         if (!result.isSuccess()) {
             throw new ApiException(
@@ -137,7 +138,8 @@ final class CutEndpoints {
             default -> throw body.createError("cut_format must be 1 or 2");
         };
         try {
-            Optional<Long> pastPosition = time.map(text -> findPosition(call, EpochMicros.parseTime(text).toInstant()))
+            Optional<Long> pastPosition = time.map(text ->
+                            findPosition(call, EpochMicros.parseTime(text).toInstant()))
                     .or(() -> position.map(Long::parseLong));
             return formats.stream()
                     .<Command>map(format -> pastPosition.isPresent()

@@ -309,9 +309,11 @@ class HttpApiTest {
     void retryWithoutAFormatReturnsTheCutOfEitherFormat() throws Exception {
         for (int format = 1; format <= 2; format++) {
             String requestId = "{\"request_id\": \"format-" + format + "\"";
-            JsonNode created = reader.postJson(1, "/v1/cuts", requestId + ", \"cut_format\": " + format + "}").getJson();
+            JsonNode created = reader.postJson(1, "/v1/cuts", requestId + ", \"cut_format\": " + format + "}")
+                    .getJson();
 
-            assertThat(reader.postJson(2, "/v1/cuts", requestId + "}").getJson()).isEqualTo(created);
+            assertThat(reader.postJson(2, "/v1/cuts", requestId + "}").getJson())
+                    .isEqualTo(created);
         }
     }
 

@@ -42,7 +42,9 @@ import picocli.CommandLine.Option;
             MigrateCommand.Abandon.class
         })
 final class MigrateCommand {
-    @Command(name = "configure", description = "Add the shard servers to the configuration and issue their credentials.")
+    @Command(
+            name = "configure",
+            description = "Add the shard servers to the configuration and issue their credentials.")
     static final class Configure extends ConfigFileCommand {
         @Option(
                 names = "--shard-addresses",
@@ -68,8 +70,8 @@ final class MigrateCommand {
         @Override
         protected ExitStatus runCommand() throws IOException {
             if (!certificateFiles.isEmpty() && certificateFiles.size() != addresses.size()) {
-                throw new UsageException("--certificates has " + certificateFiles.size() + " files, expected one for each of the "
-                        + addresses.size() + " addresses");
+                throw new UsageException("--certificates has " + certificateFiles.size()
+                        + " files, expected one for each of the " + addresses.size() + " addresses");
             }
             ClusterProperties properties = ClusterProperties.readFile(configFile);
             ShardTopology topology = ShardRegistration.parseTopology(

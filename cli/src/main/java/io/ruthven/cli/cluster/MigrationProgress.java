@@ -28,7 +28,9 @@ record MigrationProgress(MigrationStatus status, String waitReason) {
                 status,
                 switch (status.phase()) {
                     case UNSHARDED, SHARDED -> "";
-                    case COPYING -> status.waitReason() + describeServers(client.getStatusWithLearners().join(), client);
+                    case COPYING ->
+                        status.waitReason()
+                                + describeServers(client.getStatusWithLearners().join(), client);
                     case READY -> checkCopies(client);
                 });
     }
@@ -57,7 +59,8 @@ record MigrationProgress(MigrationStatus status, String waitReason) {
                 MAX_LAG,
                 current -> listLaggingIds(slices, current).isEmpty(),
                 () -> client.getStatusWithLearners().join());
-        long sliceCount = SliceHealth.queryServers(client, slices, servers).join().countUnderReplicated();
+        long sliceCount =
+                SliceHealth.queryServers(client, slices, servers).join().countUnderReplicated();
         if (sliceCount > 0) {
             return sliceCount + " slices have fewer than three serving copies" + describeServers(servers, client);
         }

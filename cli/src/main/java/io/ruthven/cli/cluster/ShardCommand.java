@@ -70,7 +70,8 @@ public final class ShardCommand {
         protected ExitStatus runCommand() throws IOException {
             ClusterProperties properties = ClusterProperties.readFile(configFile);
             if (properties.topology().shards().isEmpty()) {
-                throw new UsageException(configFile + " has no shard servers; run 'shard migrate configure' for the first ones");
+                throw new UsageException(
+                        configFile + " has no shard servers; run 'shard migrate configure' for the first ones");
             }
             int shardId = id != null ? id : LearnerRegistration.findNextId(configFile);
             try {

@@ -1,8 +1,8 @@
 package io.ruthven.cli.framework;
 
-import java.nio.file.Path;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.command.Result;
+import java.nio.file.Path;
 import java.time.Duration;
 import picocli.CommandLine.Mixin;
 

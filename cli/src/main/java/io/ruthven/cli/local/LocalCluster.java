@@ -1,6 +1,5 @@
 package io.ruthven.cli.local;
 
-import io.ruthven.protocol.slice.Slices;
 import io.ruthven.cli.framework.CommandFailedException;
 import io.ruthven.cli.framework.Polling;
 import io.ruthven.cli.framework.UsageException;
@@ -13,6 +12,8 @@ import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.client.config.ShardAddress;
 import io.ruthven.client.config.ShardTopology;
+import io.ruthven.protocol.slice.Slices;
+import io.ruthven.protocol.wire.MigrationStatus;
 import io.ruthven.protocol.wire.ReplicaStatus;
 import io.ruthven.server.security.ClusterInitializer;
 import java.io.IOException;
@@ -160,7 +161,8 @@ public final class LocalCluster implements AutoCloseable {
         try {
             ShardRegistration.addShards(
                     configFile,
-                    createTopology(LoopbackPorts.assignAddresses(firstId + shardCount - 1, basePort), firstId, sliceCount),
+                    createTopology(
+                            LoopbackPorts.assignAddresses(firstId + shardCount - 1, basePort), firstId, sliceCount),
                     List.of());
         } catch (IllegalArgumentException e) {
             throw new UsageException("--slices: " + e.getMessage());
@@ -199,13 +201,14 @@ public final class LocalCluster implements AutoCloseable {
             bootstrapCluster();
             Files.delete(bootstrapMarker);
         }
+        Collection<LocalReplica> expected = omitIdleShards(started.keySet(), replicas);
         waitForStatus(
                 replicas,
                 status -> hasQuorum(status)
                         && status.replicas().stream()
                                 .filter(replica -> isVoter(status, replica))
                                 .allMatch(ReplicaStatus::isServing)
-                        && areActive(status, started.keySet()));
+                        && areActive(status, expected));
     }
 
     /** Returns the ID of a leader that a majority follows. */
@@ -217,7 +220,8 @@ public final class LocalCluster implements AutoCloseable {
     public void waitUntilActive() {
         List<LocalReplica> running =
                 replicas.stream().filter(LocalReplica::isRunning).toList();
-        waitForStatus(running, status -> hasQuorum(status) && areActive(status, running));
+        Collection<LocalReplica> expected = omitIdleShards(running, running);
+        waitForStatus(running, status -> hasQuorum(status) && areActive(status, expected));
     }
 
     /** Restarts one replica at a time, the leader last, and waits after each until all are active. */
@@ -265,6 +269,23 @@ public final class LocalCluster implements AutoCloseable {
                 throw e;
             }
         }
+    }
+
+    /** Shard servers become active only once a migration has started. */
+    private Collection<LocalReplica> omitIdleShards(
+            Collection<LocalReplica> servers, List<LocalReplica> expectedRunning) {
+        if (!getShardIds().isEmpty()) {
+            waitForStatus(expectedRunning, this::hasQuorum);
+            ClientSettings settings = ClientSettings.DEFAULT.withTimeout(READY_TIMEOUT);
+            try (RuthvenClient client = RuthvenClient.connect(ClusterConfig.load(configFile), settings)) {
+                if (client.getMigrationStatus().join().phase() == MigrationStatus.Phase.UNSHARDED) {
+                    return servers.stream()
+                            .filter(server -> !getShardIds().contains(server.getId()))
+                            .toList();
+                }
+            }
+        }
+        return servers;
     }
 
     private boolean hasQuorum(ClusterStatus status) {

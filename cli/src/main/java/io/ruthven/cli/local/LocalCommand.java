@@ -25,7 +25,12 @@ import picocli.CommandLine.Option;
 @Command(
         name = "local",
         description = "Run a cluster on this machine.",
-        subcommands = {LocalCommand.Start.class, LocalCommand.Stop.class, LocalCommand.Restart.class, LocalCommand.AddShards.class})
+        subcommands = {
+            LocalCommand.Start.class,
+            LocalCommand.Stop.class,
+            LocalCommand.Restart.class,
+            LocalCommand.AddShards.class
+        })
 public final class LocalCommand {
     abstract static class DirectoryCommand extends BaseCommand {
         @Option(names = "--directory", required = true, paramLabel = "DIR", description = "The cluster's directory.")
@@ -144,7 +149,8 @@ public final class LocalCommand {
                             || (sliceCount != null && sliceCount != existing.sliceCount()))) {
                 throw new UsageException("--shards and --slices cannot change an existing cluster, and " + directory
                         + " has " + existing.shards().size() + " shard servers and a slice count of "
-                        + existing.sliceCount() + (existing.shards().isEmpty() ? "; run 'local add-shards' to migrate it" : ""));
+                        + existing.sliceCount()
+                        + (existing.shards().isEmpty() ? "; run 'local add-shards' to migrate it" : ""));
             }
         }
 
@@ -166,7 +172,11 @@ public final class LocalCommand {
             name = "add-shards",
             description = "Configure and start shard servers for an unsharded cluster. Then run 'shard migrate start'.")
     static final class AddShards extends DirectoryCommand {
-        @Option(names = "--shards", required = true, paramLabel = "K", description = "The number of servers (3 or more).")
+        @Option(
+                names = "--shards",
+                required = true,
+                paramLabel = "K",
+                description = "The number of servers (3 or more).")
         private int shardCount;
 
         @Option(

@@ -48,7 +48,8 @@ public final class ShardRegistration {
                 String[] location = fields[1].split("/", 2);
                 String site = location.length == 2 ? location[0] : LearnerAddress.DEFAULT_SITE;
                 shards.add(new ShardAddress(
-                        new ReplicaAddress(firstId + shards.size(), address, null, site), location[location.length - 1]));
+                        new ReplicaAddress(firstId + shards.size(), address, null, site),
+                        location[location.length - 1]));
             }
             return new ShardTopology(
                     shards,
@@ -60,7 +61,8 @@ public final class ShardRegistration {
 
     /** Returns the ID of the first shard server, which {@code configFile} has or would give it. */
     public static int findFirstId(Path configFile) throws IOException {
-        List<ShardAddress> shards = ClusterProperties.readFile(configFile).topology().shards();
+        List<ShardAddress> shards =
+                ClusterProperties.readFile(configFile).topology().shards();
         return shards.isEmpty()
                 ? LearnerRegistration.findNextId(configFile)
                 : shards.get(0).getId();
@@ -78,16 +80,18 @@ public final class ShardRegistration {
             return;
         }
         if (!existing.shards().isEmpty()) {
-            throw new ConfigException(configFile + " already has " + existing.shards().size() + " shard servers and "
-                    + existing.sliceCount() + " slices; use 'shard add' for a further server");
+            throw new ConfigException(
+                    configFile + " already has " + existing.shards().size() + " shard servers and "
+                            + existing.sliceCount() + " slices; use 'shard add' for a further server");
         }
         if (topology.sliceCount() < 2) {
             throw new UsageException("--slices must be at least 2 for a migration, not " + topology.sliceCount());
         }
         String text = LearnerRegistration.appendLines(
                 configFile,
-                topology.shards().stream().map(shard -> shard.formatText() + "\n").collect(Collectors.joining())
-                        + "slices=" + topology.sliceCount());
+                topology.shards().stream()
+                                .map(shard -> shard.formatText() + "\n")
+                                .collect(Collectors.joining()) + "slices=" + topology.sliceCount());
         try (CredentialStore store = new CredentialStore(configFile, parseProperties(text))) {
             // The configuration is written last, so an interrupted call leaves only credentials, which are replaced.
             for (int index = 0; index < topology.shards().size(); index++) {

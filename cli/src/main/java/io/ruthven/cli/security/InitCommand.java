@@ -1,27 +1,22 @@
 package io.ruthven.cli.security;
 
-import io.ruthven.cli.local.ShardRegistration;
 import io.ruthven.cli.framework.BaseCommand;
 import io.ruthven.cli.framework.ExitStatus;
 import io.ruthven.cli.framework.JsonObject;
 import io.ruthven.cli.framework.UsageException;
 import io.ruthven.cli.local.LocalClusterSettings;
+import io.ruthven.cli.local.ShardRegistration;
 import io.ruthven.client.config.ClusterProperties;
 import io.ruthven.client.config.LearnerAddress;
 import io.ruthven.client.config.ReplicaAddress;
-import io.ruthven.client.config.ShardAddress;
 import io.ruthven.client.config.ShardTopology;
 import io.ruthven.server.security.ClusterInitializer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -66,7 +61,8 @@ public final class InitCommand extends BaseCommand {
     @Override
     protected ExitStatus runCommand() throws IOException {
         List<ReplicaAddress> replicas = parseReplicas();
-        ShardTopology topology = ShardRegistration.parseTopology(shardAddresses, sliceCount, replicas.size() + 1, replicas);
+        ShardTopology topology =
+                ShardRegistration.parseTopology(shardAddresses, sliceCount, replicas.size() + 1, replicas);
         Path configFile = authorityFile == null
                 ? ClusterInitializer.createCluster(directory, replicas, topology, tls, Map.of())
                 : ClusterInitializer.createClusterWithAuthority(directory, replicas, topology, authorityFile);

@@ -5,18 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ruthven.cli.local.LocalClusterSettings;
 import io.ruthven.cli.testing.ClusterFixture;
 import io.ruthven.cli.testing.CommandResult;
-import io.ruthven.client.config.ClusterConfig;
-import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.protocol.cut.Cut;
 import io.ruthven.protocol.cut.CutFile;
 import io.ruthven.protocol.slice.SliceRange;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -219,7 +213,10 @@ class ShardedReadsTest {
     private static HttpResponse<byte[]> sendRequest(
             ClusterFixture cluster, int replicaId, boolean isGateway, String path, String body) {
         return cluster.sendHttpRequest(
-                replicaId, isGateway ? getGatewayConfig(cluster) : cluster.getCluster().getConfigFile(), path, body);
+                replicaId,
+                isGateway ? getGatewayConfig(cluster) : cluster.getCluster().getConfigFile(),
+                path,
+                body);
     }
 
     private static Path getGatewayConfig(ClusterFixture cluster) {

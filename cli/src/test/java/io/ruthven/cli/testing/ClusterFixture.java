@@ -1,16 +1,16 @@
 package io.ruthven.cli.testing;
 
-import java.net.URI;
+import io.ruthven.cli.local.LocalCluster;
+import io.ruthven.cli.local.LocalClusterSettings;
+import io.ruthven.client.config.ClusterConfig;
+import io.ruthven.client.config.ReplicaAddress;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import io.ruthven.client.config.ClusterConfig;
-import io.ruthven.client.config.ReplicaAddress;
-import io.ruthven.cli.local.LocalCluster;
-import io.ruthven.cli.local.LocalClusterSettings;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -74,7 +74,9 @@ public final class ClusterFixture implements AutoCloseable {
         InetSocketAddress address = ClusterConfig.load(cluster.getConfigFile()).getHttpAddress(replicaId);
         HttpRequest request = HttpRequest.newBuilder(
                         URI.create("http://" + ReplicaAddress.formatAddress(address) + path))
-                .header("Authorization", "Bearer " + ClusterConfig.load(configFile).getToken().secret())
+                .header(
+                        "Authorization",
+                        "Bearer " + ClusterConfig.load(configFile).getToken().secret())
                 .header("Content-Type", "application/json")
                 .method(body.isEmpty() ? "GET" : "POST", HttpRequest.BodyPublishers.ofString(body))
                 .build();
