@@ -16,7 +16,7 @@ SECTOR_BYTES = 512
 
 
 def read_counters() -> dict[str, float]:
-    """Returns ticks by CPU state, and the bytes of the busiest network interface and of all disks."""
+    """Returns ticks by CPU state, retransmitted TCP segments, and the bytes of the busiest network interface and of all disks."""
     with open("/proc/stat") as machine:
         counters: dict[str, float] = dict(zip(CPU_STATES, map(int, machine.readline().split()[1:])))
     lines = Path("/proc/net/dev").read_text().replace(":", " ").splitlines()[2:]
@@ -26,7 +26,10 @@ def read_counters() -> dict[str, float]:
         for fields in map(str.split, Path("/proc/diskstats").read_text().splitlines())
         if re.fullmatch(r"[sv]d[a-z]+|nvme\d+n\d+", fields[2])
     ]
+    protocols = Path("/proc/net/snmp").read_text().splitlines()
+    tcp_names, tcp_values = (line.split()[1:] for line in protocols if line.startswith("Tcp:"))
     return counters | {
+        "retransmitted": int(tcp_values[tcp_names.index("RetransSegs")]),
         "time_s": time.time(),
         "received": max((int(fields[1]) for fields in interfaces), default=0),
         "sent": max((int(fields[9]) for fields in interfaces), default=0),
