@@ -1,5 +1,6 @@
 package io.ruthven.client.cut;
 
+import io.ruthven.runtime.Clock;
 import io.ruthven.client.transport.BulkConnector;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.protocol.wire.Request;
@@ -11,13 +12,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A bulk connection that stays open between cuts and is replaced when it has closed or stopped answering. */
 final class BulkStream implements CutStream {
+    private final Clock clock;
     private final EventLoop loop;
     private final BulkConnector connector;
     private final int replicaId;
     private volatile @Nullable RequestConnection connection;
+    private volatile long minLatencyNs;
     private boolean isClosed;
 
-    BulkStream(EventLoop loop, BulkConnector connector, int replicaId) {
+    BulkStream(Clock clock, EventLoop loop, BulkConnector connector, int replicaId) {
+        this.clock = clock;
         this.loop = loop;
         this.connector = connector;
         this.replicaId = replicaId;
@@ -37,9 +41,25 @@ final class BulkStream implements CutStream {
             } else if (request instanceof Request.GetCutRoot root) {
                 requestManifest(opened, request, root.position(), callback);
             } else {
-                opened.send(request, callback);
+                long sendNs = clock.getMonotonicNs();
+                opened.send(request, response -> {
+                    recordLatency(response, clock.getMonotonicNs() - sendNs);
+                    callback.accept(response);
+                });
             }
         });
+    }
+
+    @Override
+    public long getMinLatencyNs() {
+        return minLatencyNs;
+    }
+
+    /** A failure may come from this process. */
+    private void recordLatency(Response response, long latencyNs) {
+        if (!(response instanceof Response.Failure) && (minLatencyNs == 0 || latencyNs < minLatencyNs)) {
+            minLatencyNs = Math.max(1, latencyNs);
+        }
     }
 
     @Override

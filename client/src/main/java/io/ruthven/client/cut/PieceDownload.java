@@ -93,7 +93,6 @@ final class PieceDownload implements Download {
         this.clockNs = clockNs;
         this.progressListener = new ProgressReporter(progressListener);
         watermark = new Watermark(plan.position, 0); // The root determines every byte, and its source is checked.
-        servers.forEach(server -> links.put(server.id(), new ServerLink(server.id(), server.streams())));
         linkMonitor = new LinkMonitor(
                 servers.stream().flatMap(server -> server.streams().stream()).toList());
         for (int pieceIndex : plan.pieceIndexes) {
@@ -101,6 +100,21 @@ final class PieceDownload implements Download {
             transfers.put(
                     pieceIndex, new PieceTransfer(pieceIndex, plan.pieceSources.apply(pieceIndex), relays, cache));
         }
+        int shardWindow = ServerLink.divideWindow(servers.stream()
+                .filter(server -> holdsRequestedSlice(server.id()))
+                .mapToInt(server -> server.streams().size())
+                .sum());
+        for (CutDownload.Replica server : servers) {
+            int window = holdsRequestedSlice(server.id()) ? shardWindow : ServerLink.MAX_WINDOW;
+            links.put(server.id(), new ServerLink(server.id(), server.streams(), window));
+        }
+    }
+
+    /** Returns false for a voter. */
+    private boolean holdsRequestedSlice(int serverId) {
+        return plan.relayIds.contains(serverId)
+                && transfers.values().stream()
+                        .anyMatch(transfer -> transfer.getSources().getRank(serverId) >= 0);
     }
 
     @Override

@@ -12,7 +12,18 @@ import org.jspecify.annotations.Nullable;
 /** The use of one server by one {@link PieceDownload}: its open requests, and the pieces that it may send. Not thread-safe. */
 final class ServerLink {
     /** Requests per stream: about 1 MB, which covers the bandwidth-delay product of a data center link. */
-    private static final int WINDOW = 8;
+    static final int MAX_WINDOW = 8;
+
+    private static final int MIN_WINDOW = 2;
+
+    /**
+     * Requests to all shard servers together. More overflow the queue before the receiver, and a fifth of the bytes are
+     * then retransmitted; see journal/design/download-window.md.
+     */
+    private static final int SHARED_WINDOW = 28;
+
+    /** A distant server gets one request per stream for each such part of its round trip. */
+    private static final long LATENCY_PER_REQUEST_NS = 2_000_000;
 
     private final int serverId;
     private final List<? extends CutStream> streams;
@@ -22,16 +33,24 @@ final class ServerLink {
     /** The pieces that may have an unrequested part, in the order in which this server renders them. */
     private final NavigableSet<PieceTransfer> candidates;
 
+    private final int minWindow;
     private long latencyNs;
     private int streamCursor;
 
-    ServerLink(int serverId, List<? extends CutStream> streams) {
+    /** {@code minWindow} is the number of open requests per stream, unless the server is distant. */
+    ServerLink(int serverId, List<? extends CutStream> streams, int minWindow) {
+        this.minWindow = minWindow;
         this.serverId = serverId;
         this.streams = streams;
         openCounts = new int[streams.size()];
         candidates = new TreeSet<>(Comparator.comparingInt(
                         (PieceTransfer transfer) -> transfer.getSources().getRank(serverId))
                 .thenComparingInt(PieceTransfer::getPieceIndex));
+    }
+
+    /** Returns the window of each of {@code streamCount} streams that send to one receiver at the same time. */
+    static int divideWindow(int streamCount) {
+        return Math.max(MIN_WINDOW, Math.min(MAX_WINDOW, SHARED_WINDOW / Math.max(1, streamCount)));
     }
 
     int getServerId() {
@@ -79,7 +98,7 @@ final class ServerLink {
     /** Returns the first piece that has an unrequested part, or null if there is none or all windows are full. */
     @Nullable
     PieceTransfer findNextPiece() {
-        while (!candidates.isEmpty() && openCounts[findLeastBusyStream()] < WINDOW) {
+        while (!candidates.isEmpty() && hasRoom(findLeastBusyStream())) {
             PieceTransfer first = candidates.first();
             if (first.isReady(serverId) && first.findUnrequestedIndex(serverId) >= 0) {
                 return first;
@@ -107,6 +126,11 @@ final class ServerLink {
             request.transfer.closeRequest(request.partIndex);
         }
         return true;
+    }
+
+    private boolean hasRoom(int streamIndex) {
+        long latencyWindow = streams.get(streamIndex).getMinLatencyNs() / LATENCY_PER_REQUEST_NS;
+        return openCounts[streamIndex] < Math.max(minWindow, Math.min(MAX_WINDOW, latencyWindow));
     }
 
     private int findLeastBusyStream() {

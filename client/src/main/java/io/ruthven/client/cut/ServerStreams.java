@@ -55,7 +55,7 @@ final class ServerStreams {
         while (created.size() < streamCount) {
             int loopIndex = (streams.size() + created.size()) % threadCount;
             EventLoop loop = client.getBulkConnector().getLoops(loopIndex + 1).get(loopIndex);
-            created.add(new BulkStream(loop, client.getBulkConnector(), serverId));
+            created.add(new BulkStream(client.getPlatform().getClock(), loop, client.getBulkConnector(), serverId));
         }
         streams.addAll(created);
         created.forEach(isClosed ? BulkStream::close : BulkStream::connect);

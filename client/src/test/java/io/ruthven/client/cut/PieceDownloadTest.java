@@ -1,5 +1,7 @@
 package io.ruthven.client.cut;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -54,9 +56,16 @@ class PieceDownloadTest {
     private final class Server implements CutStream {
         long serviceNs = MILLISECOND_NS;
         long idleNs;
+        long minLatencyNs;
         int partCount;
+        int maxOpenCount;
         int referencePartCount;
         BiFunction<Request, Response, List<Response>> fault = (request, response) -> List.of(response);
+
+        @Override
+        public long getMinLatencyNs() {
+            return minLatencyNs;
+        }
 
         @Override
         public void sendRequest(Request request, Consumer<Response> callback) {
@@ -67,6 +76,7 @@ class PieceDownloadTest {
                             ? 1
                             : 0;
             idleNs = Math.max(idleNs, nowNs) + (isPart ? serviceNs : 0);
+            maxOpenCount = Math.max(maxOpenCount, (int) ((idleNs - nowNs) / serviceNs));
             long timeNs = request instanceof Request.GetCutRoot ? Math.max(nowNs, confirmationNs) : idleNs;
             for (Response response : fault.apply(request, answerRequest(request))) {
                 events.add(new Event(timeNs, eventCount++, () -> callback.accept(response)));
@@ -100,6 +110,17 @@ class PieceDownloadTest {
         assertThat(countSentParts()).isEqualTo(PART_COUNT);
         assertThat(List.of(4, 5, 6, 7)).allMatch(id -> servers.get(id).partCount >= PART_COUNT / 6);
         assertThat(reports).endsWith(new DownloadProgress(99, PART_COUNT, PART_COUNT));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 7", "1, 7", "60, 8"})
+    void shardServersShareOneWindowUnlessTheyAreDistant(int latencyMs, int expectedWindow) {
+        relayIds = List.of(4, 5, 6, 7);
+        relayIds.forEach(id -> servers.get(id).minLatencyNs = latencyMs * MILLISECOND_NS);
+
+        assertDownloads(ALL, 3);
+
+        assertThat(relayIds).allMatch(id -> servers.get(id).maxOpenCount == expectedWindow);
     }
 
     @Test
