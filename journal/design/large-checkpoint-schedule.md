@@ -46,3 +46,9 @@ At 200 million rows and 250,000 fills/s the interval is 146 s, so one checkpoint
 - The longest replay at 200 million rows grows from 3 to 13 s at the earlier 2.8 million fills/s, and so does that of a past cut.
 - The log takes up to twice the checkpoint's size. It recycles only 1.5 GiB of segments, so the rest is zero-filled again.
 - The size is that of the previous checkpoint, so it lags one interval during a first load.
+
+## The longest interval grows only on request
+
+The growth was first on by default. A review of the changed promises found that it weakened one of 0.3.0 for existing users: a replay of at most
+`checkpoint_commands`, which an operator may have built a recovery time on. Now the early interval follows the size by default, from 2 to 8 million commands, and checkpoints
+still do not overlap. Beyond that, `checkpoint_growth_limit` must allow it; the table of gains assumes 8. Sharded voters are not affected: their checkpoints have 120 MB at clearing size.

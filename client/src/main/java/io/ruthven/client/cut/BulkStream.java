@@ -1,10 +1,10 @@
 package io.ruthven.client.cut;
 
-import io.ruthven.runtime.Clock;
 import io.ruthven.client.transport.BulkConnector;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Response;
+import io.ruthven.runtime.Clock;
 import io.ruthven.runtime.EventLoop;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;

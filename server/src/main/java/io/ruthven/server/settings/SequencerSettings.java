@@ -4,9 +4,11 @@ package io.ruthven.server.settings;
  * When the leader proposes.
  *
  * @param pipelineIntervalNs the longest time that a command waits for an outstanding entry before it gets its own
- * @param checkpointCommandCount the commands after which a checkpoint is due; it bounds the replay at a restart.
- *     This limit and the next grow with the size of a checkpoint above 512 MiB
+ * @param checkpointCommandCount the commands after which a checkpoint is due; it bounds the replay at a restart
  * @param checkpointLogBytes the log size after which a checkpoint is due, since a small entry still takes a block
+ * @param checkpointGrowthLimit the factor by which those two limits may grow with a checkpoint above 512 MiB. At 200
+ *     million rows, 8 cuts the checkpoint bytes per fill from 306 to 67. It is 1 by default because it lengthens the
+ *     replay; raise it above 40 million rows on the voters. See journal/design/large-checkpoint-schedule.md
  * @param diskReserveBytes the free disk space below which fills are refused
  * @param prepareBatchBytes the committed entries that one worker parses and resolves at a time
  * @param maxPreparedBytes the heap for the parsed, unanswered commands of one session loop
@@ -19,6 +21,7 @@ public record SequencerSettings(
         long pipelineIntervalNs,
         long checkpointCommandCount,
         long checkpointLogBytes,
+        int checkpointGrowthLimit,
         long diskReserveBytes,
         int prepareBatchBytes,
         long maxPreparedBytes,
@@ -31,6 +34,7 @@ public record SequencerSettings(
                 pipelineIntervalNs,
                 checkpointCommandCount,
                 checkpointLogBytes,
+                checkpointGrowthLimit,
                 diskReserveBytes,
                 prepareBatchBytes,
                 maxPreparedBytes,

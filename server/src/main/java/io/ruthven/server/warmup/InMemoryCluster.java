@@ -160,6 +160,7 @@ final class InMemoryCluster implements AutoCloseable {
                         settings.sequencer().pipelineIntervalNs(),
                         1_000_000,
                         64 << 20,
+                        1,
                         0,
                         8 << 10,
                         25 << 20,

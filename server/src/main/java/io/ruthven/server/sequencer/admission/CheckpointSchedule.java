@@ -4,8 +4,8 @@ import io.ruthven.server.settings.SequencerSettings;
 
 /**
  * Decides when a checkpoint is due. The settings give the longest interval. While checkpoints cost little, they come
- * earlier, so that a restart has less to replay; see journal/design/restart-time.md. Every interval grows with the size
- * of a large checkpoint; see journal/design/large-checkpoint-schedule.md.
+ * earlier, so that a restart has less to replay; see journal/design/restart-time.md. The interval grows with the size
+ * of a large checkpoint, as far as the settings allow; see journal/design/large-checkpoint-schedule.md.
  */
 final class CheckpointSchedule {
     private static final long MIN_EARLY_COMMAND_COUNT = 2_000_000;
@@ -17,11 +17,8 @@ final class CheckpointSchedule {
     /** The shortest interval as a multiple of the previous write, which is long for a large book or a slow disk. */
     private static final int MIN_INTERVAL_PER_WRITE = 8;
 
-    /** Above this size the interval grows in proportion, so checkpoints take at most 67 bytes per command by default. */
+    /** Above this size the interval grows in proportion, so checkpoints take at most 67 bytes per command. */
     private static final long MAX_UNSCALED_CHECKPOINT_BYTES = 512 << 20;
-
-    /** Bounds the replay and the log, whatever the size of a checkpoint. */
-    private static final int MAX_SIZE_FACTOR = 8;
 
     /** Fills copy the pages of each unwritten checkpoint, so a second one starts only after this many intervals. */
     private static final int MAX_INTERVALS_WHILE_WRITING = 2;
@@ -53,7 +50,7 @@ final class CheckpointSchedule {
     }
 
     void recordCompletion(long checkpointPosition, long checkpointBytes, long nowNs) {
-        sizeFactor = Math.max(1, Math.min(MAX_SIZE_FACTOR, (double) checkpointBytes / MAX_UNSCALED_CHECKPOINT_BYTES));
+        sizeFactor = Math.max(1, (double) checkpointBytes / MAX_UNSCALED_CHECKPOINT_BYTES);
         writtenPosition = checkpointPosition;
         if (checkpointPosition == position) {
             isWritten = true;
@@ -85,7 +82,7 @@ final class CheckpointSchedule {
     }
 
     private boolean hasReachedLimit(long appliedPosition, long logBytes, int intervalCount) {
-        double factor = sizeFactor * intervalCount;
+        double factor = Math.min(sizeFactor, settings.checkpointGrowthLimit()) * intervalCount;
         return appliedPosition - position >= factor * settings.checkpointCommandCount()
                 || logBytes >= factor * settings.checkpointLogBytes();
     }

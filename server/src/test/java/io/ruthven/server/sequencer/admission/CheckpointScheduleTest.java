@@ -49,6 +49,14 @@ class CheckpointScheduleTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"1024, 4000000", "2560, 8000000", "100000, 8000000"})
+    void defaultIntervalGrowsWithCheckpointSizeOnlyUpToTheCommandLimit(long mebibytes, long expectedCount) {
+        CheckpointSchedule schedule = startCheckpoint(Map.of(), mebibytes << 20);
+
+        assertThat(countCommandsUntilDue(schedule, 250, 1000, mebibytes << 20)).isEqualTo(expectedCount);
+    }
+
+    @ParameterizedTest
     @CsvSource({"40000, 10000250", "60000, 15000250", "600000, 16000000"})
     void nextCheckpointWaitsForTheWriteForAtMostOneMoreInterval(int writeMs, long expectedCount) {
         CheckpointSchedule schedule = startCheckpoint(8_000_000, SMALL_CHECKPOINT_BYTES);
@@ -85,7 +93,12 @@ class CheckpointScheduleTest {
 
     /** Returns a schedule whose previous checkpoint had {@code previousBytes}, and whose latest starts at time 0. */
     private static CheckpointSchedule startCheckpoint(int maxCommandCount, long previousBytes) {
-        Map<String, String> entries = Map.of("checkpoint_commands", String.valueOf(maxCommandCount));
+        return startCheckpoint(
+                Map.of("checkpoint_commands", String.valueOf(maxCommandCount), "checkpoint_growth_limit", "8"),
+                previousBytes);
+    }
+
+    private static CheckpointSchedule startCheckpoint(Map<String, String> entries, long previousBytes) {
         var schedule =
                 new CheckpointSchedule(ReplicaSettings.parse(entries, 8, false).sequencer());
         schedule.recordStart(1, 0);
