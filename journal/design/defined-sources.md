@@ -19,9 +19,20 @@ sent a later date before its backlog, and closed the date for both.
 
 ## Requiring a statement
 
-An undefined source that has never booked leaves the same log as one that does not exist, so only two changes could end its known issue.
+An undefined source that has never booked leaves the same log as one that does not exist, so no rule on the log can protect it. The first version kept the inference for
+undefined sources, and with it a loss under default settings. Now no date closes until the sources are stated.
 
 | Option | Outcome |
 | --- | --- |
-| `eod` closes nothing without a defined source, `--finished-sources` or `--confirm` | Prototyped as one condition in `ClosingGuard.selectFirstOpenDate`. Every schedule written for 0.3.0 stops closing dates, and so stops archiving and freeing disk space. 6 of 38 reproductions of earlier faults that run `eod` then fail. Ending the known issue thus conflicts with keeping those passing, and the default stays |
+| Keep the inference, and list the loss | The first choice, because requiring a statement broke 6 of 38 reproductions and every schedule of 0.3.0. Reversed: an option does not fix a default |
 | The cluster books a fill of a closed date under the first open one | Needs the closed date's IDs, whose release is the purpose of closing. Not built |
+| Refuse the bookings of an undefined source | Adds a step to the quick start and a test to the fast path. The source that matters has sent nothing yet, so its date would still close. Not built |
+| Require definitions that only `source finish` satisfies | Every schedule needs a daily statement. Most would pass `--finished-sources` for all sources at a fixed time, which protects less than the inference did. Not built |
+| Require definitions only in new clusters | Upgraded ones keep the loss, and `eod` keeps two rules. Not built |
+| Refuse `eod` without definitions | The extract is the urgent part, and does not depend on them |
+| Require definitions, which may state `--in-date-order` | Chosen. The inference was a guess about the source; now it is the operator's statement, made once. The upgrade is the one command that `eod` prints |
+
+- The first end of day used to close all earlier dates, although they were empty. That was the same loss for a source with a backlog from before the first booking, so they stay open too.
+  I first printed no warning then, as nothing seemed held back. But history can be deleted only up to a closing, which two tests of `history delete` showed.
+- A booking outside a definition's dates used to fall back on the inference. It now extends the dates.
+- A statement can be false: a source left out of the definitions, or one wrongly declared to be in date order, still gets `date_closed`, as after `--confirm`.

@@ -6,6 +6,8 @@ import io.ruthven.protocol.command.LedgerSummary;
 import io.ruthven.protocol.command.SourceActivity;
 import io.ruthven.protocol.wire.IntakeStatus;
 import java.time.LocalDate;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
@@ -14,11 +16,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Decides which of the dates before an end of day may close. Closing refuses a source's backlog, and silence does not
- * tell a gateway that is down from one without trades. So a source has finished a date only if it or the operator says so or, unless it is
- * defined, if the last booking that it sent has a later date.
+ * tell a gateway that is down from one without trades, nor from none at all. So a date closes only on statements: the operator has named the
+ * sources, and each has finished the date in the way that its definition states.
  */
 final class ClosingGuard {
 
@@ -38,6 +41,11 @@ final class ClosingGuard {
     private final Set<SourceActivity> observedActivities = new HashSet<>();
 
     private List<UnfinishedSource> unfinishedSources = List.of();
+
+    /** The sources that neither a definition nor the request names. */
+    private List<Integer> undefinedSources = List.of();
+
+    private LocalDate firstActiveDate;
     private DefinedSources definedSources = new DefinedSources(List.of());
     private long minHeapBytes = Long.MAX_VALUE;
 
@@ -45,10 +53,11 @@ final class ClosingGuard {
         this.context = context;
         this.request = request;
         this.tradeDate = request.tradeDate();
+        this.firstActiveDate = tradeDate;
     }
 
     /**
-     * Waits until the earlier dates have received neither a booking nor a duplicate for {@link UnfinishedSource#IDLE_INTERVAL}, because a
+     * Waits until the earlier dates have received neither a booking nor a duplicate for {@link SourceProgress#IDLE_INTERVAL}, because a
      * source may send new fills beside its backlog. Returns the summary at that time; at the timeout, only with {@link
      * Option#CONFIRM}.
      */
@@ -71,8 +80,13 @@ final class ClosingGuard {
                             activity.tradeDate().isBefore(tradeDate) && !observedActivities.contains(activity))
                     .toList();
             observedActivities.addAll(activities);
+            undefinedSources = listUndefinedSources(summary, statuses);
+            firstActiveDate = listActiveDates(summary).stream()
+                    .filter(date -> !date.isBefore(summary.firstOpenDate()))
+                    .findFirst()
+                    .orElse(tradeDate);
             if (activeSources.isEmpty() || (request.hasOption(Option.CONFIRM) && intervalCount == MAX_INTERVAL_COUNT)) {
-                unfinishedSources = findUnfinishedSources(summary, statuses);
+                unfinishedSources = findUnfinishedSources(summary);
                 return Optional.of(summary);
             }
             if (intervalCount == MAX_INTERVAL_COUNT) {
@@ -87,7 +101,7 @@ final class ClosingGuard {
                                         + "; run eod again when they have ended, with --restate to include them in the cut, or pass --confirm to refuse the rest");
                 return Optional.empty();
             }
-            context.sleeper().accept(UnfinishedSource.IDLE_INTERVAL);
+            context.sleeper().accept(SourceProgress.IDLE_INTERVAL);
         }
     }
 
@@ -96,13 +110,15 @@ final class ClosingGuard {
      * The cluster requires that it has an end of day.
      */
     Optional<LocalDate> selectFirstOpenDate(LedgerSummary summary) {
-        if (unfinishedSources.isEmpty() || request.hasOption(Option.CONFIRM)) {
+        if (request.hasOption(Option.CONFIRM)) {
             return Optional.of(tradeDate);
         }
-        return unfinishedSources.stream()
-                .map(UnfinishedSource::tradeDate)
-                .min(LocalDate::compareTo)
-                .map(listEndedDates(summary)::floor);
+        Optional<LocalDate> firstUnfinishedDate = lacksDefinitions()
+                ? Optional.of(summary.firstOpenDate()).filter(tradeDate::isAfter)
+                : unfinishedSources.stream().map(UnfinishedSource::tradeDate).min(LocalDate::compareTo);
+        return firstUnfinishedDate.isEmpty()
+                ? Optional.of(tradeDate)
+                : firstUnfinishedDate.map(listEndedDates(summary)::floor);
     }
 
     /** Returns whether at most one open date before the trade date was not already left open by an earlier end of day. */
@@ -124,10 +140,10 @@ final class ClosingGuard {
 
     /** Tells the operator what {@link #selectFirstOpenDate} has decided about the unfinished sources, if there are any. */
     void reportUnfinishedSources() {
-        if (unfinishedSources.isEmpty()) {
+        if (unfinishedSources.isEmpty() && (!lacksDefinitions() || request.hasOption(Option.CONFIRM))) {
             return;
         }
-        String cause = "nothing rules out a backlog of " + UnfinishedSource.describeSources(unfinishedSources);
+        String cause = "nothing rules out a backlog of " + describeSources();
         context.onWarning()
                 .accept(
                         request.hasOption(Option.CONFIRM)
@@ -148,24 +164,44 @@ final class ClosingGuard {
                     "the extract is complete, but the cluster cannot free the memory and disk space of " + dates.size()
                             + " earlier dates with "
                             + bookingCount + " bookings, which stay open for "
-                            + UnfinishedSource.describeSources(unfinishedSources) + ". " + describeRemedy());
+                            + describeSources() + ". " + describeRemedy());
         }
+    }
+
+    /** Without any statement, a source that has never booked leaves the same log as one that does not exist. */
+    private boolean lacksDefinitions() {
+        return !undefinedSources.isEmpty()
+                || (definedSources.sources().isEmpty()
+                        && request.finishedSources().isEmpty());
+    }
+
+    private String describeSources() {
+        return unfinishedSources.isEmpty()
+                ? "a source that has not booked yet"
+                : UnfinishedSource.describeSources(unfinishedSources);
     }
 
     private String describeRemedy() {
-        if (unfinishedSources.stream().allMatch(unfinished -> definedSources.isDefined(unfinished.source()))) {
-            return "If these sources have no backlog, run 'source finish' for each, and then eod again";
+        String sources = joinSources(unfinishedSources.stream().map(UnfinishedSource::source));
+        if (!lacksDefinitions()) {
+            return "If these sources have no backlog, run 'ruthven source finish --source " + sources + " --trade-date "
+                    + tradeDate.minusDays(1) + "' and then eod again, or pass --finished-sources " + sources;
         }
-        return "If these sources have no backlog, run eod again, and for as long as they are silent, with --finished-sources "
-                + unfinishedSources.stream()
-                        .map(unfinished -> Integer.toString(unfinished.source()))
-                        .distinct()
-                        .collect(Collectors.joining(","));
+        return "Define each source once, also one that has not booked yet, and run eod again: 'ruthven source define --source "
+                + (undefinedSources.isEmpty() ? "S" : joinSources(undefinedSources.stream()))
+                + " --from-date " + Collections.min(List.of(firstActiveDate, tradeDate))
+                + " --in-date-order'. Omit --in-date-order for a source that can send a date ahead of its backlog, and run 'ruthven source finish' for it daily. "
+                + (sources.isEmpty() ? "--confirm" : "--finished-sources " + sources)
+                + " states for one run that no backlog exists";
+    }
+
+    private static String joinSources(Stream<Integer> sources) {
+        return sources.distinct().map(String::valueOf).collect(Collectors.joining(","));
     }
 
     /** The back office books interactively, so it has no backlog. */
-    private List<UnfinishedSource> findUnfinishedSources(LedgerSummary summary, List<IntakeStatus> statuses) {
-        Set<Integer> knownSources = new HashSet<>(request.finishedSources());
+    private List<Integer> listUndefinedSources(LedgerSummary summary, List<IntakeStatus> statuses) {
+        Set<Integer> knownSources = new TreeSet<>(request.finishedSources());
         statuses.forEach(status -> knownSources.addAll(status.knownSources()));
         summary.sources().forEach(totals -> knownSources.add(totals.source()));
         // A credential often has spare sources, so only a gateway that has used none of them counts, under its first.
@@ -175,16 +211,28 @@ final class ClosingGuard {
                         .noneMatch(source -> knownSources.contains(source) || definedSources.isDefined(source)))
                 .map(sources -> sources.nextSetBit(0))
                 .toList());
-        Set<LocalDate> activeDates = new HashSet<>(listEndedDates(summary));
-        summary.sources().forEach(totals -> activeDates.add(totals.tradeDate()));
-        return definedSources
-                .listUnfinished(
-                        summary, UnfinishedSource.listSources(summary, observedActivities, knownSources), activeDates)
-                .stream()
-                .filter(unfinished -> unfinished.tradeDate().isBefore(tradeDate)
-                        && unfinished.source() != FillId.BACK_OFFICE_SOURCE
-                        && !request.finishedSources().contains(unfinished.source()))
+        return knownSources.stream()
+                .filter(source -> source != FillId.BACK_OFFICE_SOURCE
+                        && !definedSources.isDefined(source)
+                        && !request.finishedSources().contains(source))
                 .toList();
+    }
+
+    private List<UnfinishedSource> findUnfinishedSources(LedgerSummary summary) {
+        return Stream.concat(
+                        undefinedSources.stream().map(source -> new UnfinishedSource(source, firstActiveDate)),
+                        definedSources.listUnfinished(summary, observedActivities, listActiveDates(summary)).stream())
+                .filter(unfinished -> unfinished.tradeDate().isBefore(tradeDate)
+                        && !request.finishedSources().contains(unfinished.source()))
+                .sorted(Comparator.comparingInt(UnfinishedSource::source))
+                .toList();
+    }
+
+    /** Returns the dates with a booking or an end of day. */
+    private static NavigableSet<LocalDate> listActiveDates(LedgerSummary summary) {
+        NavigableSet<LocalDate> dates = listEndedDates(summary);
+        summary.sources().forEach(totals -> dates.add(totals.tradeDate()));
+        return dates;
     }
 
     private static NavigableSet<LocalDate> listEndedDates(LedgerSummary summary) {

@@ -65,8 +65,7 @@ public final class EndOfDayCommand extends ClientCommand {
             names = "--finished-sources",
             paramLabel = "SOURCE",
             split = ",",
-            description =
-                    "These sources have no unsent fills of earlier dates, although they have booked no later date.")
+            description = "These sources, defined or not, have no unsent fills of earlier dates.")
     private Set<Integer> finishedSources = new HashSet<>();
 
     @Option(names = "--keep-expired", description = "Do not retire expired instruments.")

@@ -48,6 +48,7 @@ class EndOfDayTest {
     void startCluster() throws IOException {
         cluster = ClusterFixture.start(directory);
         client = Bookings.openBook(cluster);
+        cluster.runJson("source", "define", "--source=7", "--from-date=2026-03-01", "--in-date-order");
     }
 
     @AfterEach

@@ -35,6 +35,7 @@ class RestoredExtractTest {
         backup = directory.resolve("backup");
         loadCsv("instruments", "instrument_id,symbol,multiplier\n1,ACME,1\n");
         loadCsv("accounts", "account_id,name\n1,alpha\n");
+        cluster.runJson("source", "define", "--source=1", "--from-date=2026-03-02", "--in-date-order");
         loadCsv("fills", HEADER + "2026-03-02,1,A,1,1,100,50,,,\n2026-03-03,1,B,1,1,1,25,,,\n");
     }
 

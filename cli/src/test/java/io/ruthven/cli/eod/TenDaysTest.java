@@ -41,6 +41,7 @@ class TenDaysTest {
     void diskAndMemoryStayLevelAndRetainedCutsKeepTheirBytes() throws Exception {
         try (ClusterFixture cluster = ClusterFixture.start(directory);
                 RuthvenClient client = Bookings.openBook(cluster)) {
+            cluster.runJson("source", "define", "--source=7", "--from-date=2026-03-01", "--in-date-order");
             cluster.runJson("cut", "retention", "1s");
             LocalReplica replica = cluster.getCluster().getReplica(1);
             long baselineHeapBytes = 0;

@@ -14,6 +14,7 @@ import io.ruthven.client.RuthvenClient;
 import io.ruthven.eod.EndOfDayJob;
 import io.ruthven.eod.EndOfDayRequest;
 import io.ruthven.eod.JobContext;
+import io.ruthven.protocol.command.Adjustment;
 import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.DefineSource;
 import io.ruthven.protocol.command.Expiry;
@@ -36,7 +37,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -66,6 +66,7 @@ class UnfinishedSourceTest {
 
     @Test
     void keepsDatesOpenUntilASilentSourceHasPassedThem() throws IOException {
+        defineInDateOrder("7,9");
         applyCommands(client, createSource9Fill(1, "sent"));
         for (int day = 1; day <= 4; day++) {
             assertThat(runTradeDate(day)).isEmpty();
@@ -89,6 +90,7 @@ class UnfinishedSourceTest {
 
     @Test
     void nightSessionBeforeTheLastBookingDoesNotFinishADate() throws IOException {
+        defineInDateOrder("7,9");
         applyCommands(client, createSource9Fill(2, "night"), createSource9Fill(1, "sent"));
         assertThat(runTradeDate(2)).isEmpty();
         applyCommands(client, createSource9Fill(1, "backlog"));
@@ -96,6 +98,7 @@ class UnfinishedSourceTest {
 
     @Test
     void keepsADateOpenForASourceThatStoppedDuringAResend() throws IOException {
+        defineInDateOrder("7");
         applyCommands(client, createFill(1, "a", 1), createFill(2, "b", 2));
         resendFill(createFill(1, "a", 1));
         assertThat(runJob(2)).isEmpty();
@@ -107,6 +110,7 @@ class UnfinishedSourceTest {
 
     @Test
     void keepsADateOpenForASourceThatResendsBesideNewFills() throws IOException {
+        defineInDateOrder("7");
         applyCommands(client, createFill(1, "a", 1));
         AtomicInteger fillCount = new AtomicInteger();
         duringIdleInterval = () -> {
@@ -119,6 +123,7 @@ class UnfinishedSourceTest {
 
     @Test
     void fileThatRepeatsTheEarlierDateFirstFinishesIt() throws IOException {
+        defineInDateOrder("9");
         String rows = "trade_date,source,fill_id,account_id,instrument_id,quantity,price\n2026-03-01,9,a,1,1,1,1\n";
         cluster.loadCsv("fills", rows).assertExitStatus(0);
         cluster.loadCsv("fills", rows + "2026-03-02,9,b,1,1,1,1\n").assertExitStatus(0);
@@ -127,6 +132,7 @@ class UnfinishedSourceTest {
 
     @Test
     void failsAfterTheExtractOnceTooManyDatesAreOpen() throws IOException {
+        defineInDateOrder("7,9");
         applyCommands(client, createSource9Fill(1, "only"));
         for (int day = 1; day <= 26; day++) {
             assertThat(runTradeDate(day)).isEmpty();
@@ -149,6 +155,7 @@ class UnfinishedSourceTest {
 
     @Test
     void dateThatStaysOpenCanBeRestatedAfterARetirement() throws IOException {
+        defineInDateOrder("7,9");
         applyCommands(
                 client,
                 Fill.of(Bookings.createId(1, "option"), 1, 2, ONE, ONE),
@@ -173,6 +180,7 @@ class UnfinishedSourceTest {
 
     @Test
     void laterDatedCancelDoesNotFinishADate() throws IOException {
+        defineInDateOrder("7,9");
         Fill fill = createSource9Fill(1, "sent");
         applyCommands(client, fill, new Cancel(new FillId(getDate(2), 9, "manual"), fill.id()));
         assertThat(runTradeDate(2)).isEmpty();
@@ -180,12 +188,14 @@ class UnfinishedSourceTest {
 
     @Test
     void dateThatAnotherClusterLeftOpenIsComparedWithItsLaterArchive() throws IOException {
+        defineInDateOrder("7,9");
         applyCommands(client, createSource9Fill(1, "sent"));
         runTradeDate(2);
         applyCommands(client, createSource9Fill(1, "backlog"), createSource9Fill(3, "new"));
         runTradeDate(3);
         stopCluster();
         startCluster();
+        defineInDateOrder("7,9");
 
         applyCommands(client, createSource9Fill(1, "sent"), createSource9Fill(3, "new"));
         assertThat(runTradeDate(2)).isEmpty();
@@ -194,6 +204,7 @@ class UnfinishedSourceTest {
 
     @Test
     void dateAfterASkippedEndOfDayStillNeedsConfirmation() throws IOException {
+        defineInDateOrder("7");
         runTradeDate(1);
         applyCommands(client, createFill(2, "a", 1));
         assertThatThrownBy(() -> runTradeDate(3)).hasMessageContaining("closes_several_dates");
@@ -201,6 +212,7 @@ class UnfinishedSourceTest {
 
     @Test
     void keepsADateOpenForASourceThatHasBookedOnlyInClosedDates() throws IOException {
+        defineInDateOrder("7,9");
         applyCommands(client, createSource9Fill(1, "rare"));
         runTradeDate(2);
         assertThat(runCommand(2, "--finished-sources=9")).hasSize(1);
@@ -216,6 +228,7 @@ class UnfinishedSourceTest {
 
     @Test
     void keepsADateOpenForASourceThatStoppedWhileSendingNewFillsBesideItsBacklog() throws IOException {
+        defineInDateOrder("7,9");
         // The members of a group have one log time.
         applyCommands(
                 client,
@@ -230,6 +243,7 @@ class UnfinishedSourceTest {
 
     @Test
     void interruptedResendOutlastsItsLeader() throws IOException {
+        defineInDateOrder("7");
         applyCommands(client, createFill(1, "a", 1), createFill(2, "b", 2));
         resendFill(createFill(1, "a", 1));
         assertThat(runJob(2)).isEmpty();
@@ -242,6 +256,7 @@ class UnfinishedSourceTest {
 
     @Test
     void laterDatedCancelDoesNotFinishASourceWithoutAnOpenFill() throws IOException {
+        defineInDateOrder("7,9");
         runTradeDate(1);
         applyCommands(
                 client,
@@ -254,6 +269,7 @@ class UnfinishedSourceTest {
 
     @Test
     void resendBesideNewFillsOutlastsItsLeader() throws IOException {
+        defineInDateOrder("9");
         String rows = "trade_date,source,fill_id,account_id,instrument_id,quantity,price\n2026-03-01,9,a,1,1,1,1\n";
         cluster.loadCsv("fills", rows + "2026-03-02,9,b,1,1,1,1\n").assertExitStatus(0);
         cluster.loadCsv("fills", rows + "2026-03-02,9,c,1,1,1,1\n").assertExitStatus(0);
@@ -265,6 +281,7 @@ class UnfinishedSourceTest {
 
     @Test
     void keepsADateOpenForADefinedSourceThatHasNeverBooked() throws IOException {
+        defineInDateOrder("7");
         cluster.runJson("source", "define", "--source=9", "--from-date", getDate(1));
         runTradeDate(1);
         restartCluster();
@@ -281,14 +298,18 @@ class UnfinishedSourceTest {
         assertThat(runTradeDate(4)).containsExactly(getDate(1), getDate(2));
         restartCluster();
         assertThat(cluster.runJson("source", "list")
-                        .at("/sources/0/finished_date")
+                        .at("/sources/1/finished_date")
                         .asString())
                 .isEqualTo("2026-03-02");
     }
 
     @Test
     void definedSourceFinishesNeitherAnIdleWeekendNorDatesAfterItsLast() throws IOException {
-        applyCommands(client, new DefineSource(9, getDate(6), null), createSource9Fill(6, "friday"));
+        applyCommands(
+                client,
+                new DefineSource(7, getDate(6), null, true),
+                new DefineSource(9, getDate(6), null),
+                createSource9Fill(6, "friday"));
         runTradeDate(6);
         applyCommands(client, new FinishDate(9, getDate(6)));
         assertThat(runTradeDate(9)).containsExactly(getDate(6));
@@ -323,6 +344,7 @@ class UnfinishedSourceTest {
 
     @Test
     void keepsADateOpenForAGatewayThatHasNeverBooked() throws IOException {
+        defineInDateOrder("7");
         cluster.runJson("credential", "issue", "daily", "--role", "gateway", "--sources", "5-7");
         cluster.runJson("credential", "issue", "new", "--role", "gateway", "--sources", "9-20");
         // A new connection reloads the credentials.
@@ -331,19 +353,64 @@ class UnfinishedSourceTest {
         assertThat(runTradeDate(2)).isEmpty();
         assertThat(warnings).singleElement().asString().contains("a backlog of source 9 for 2026-03-01;");
 
+        defineInDateOrder("9");
         applyCommands(client, createSource9Fill(1, "first"), createSource9Fill(3, "later"));
         assertThat(runTradeDate(3)).hasSize(2);
     }
 
     @Test
-    @Tag("known-issue")
     void keepsADateOpenForAnUndefinedSourceThatHasNeverBooked() throws IOException {
-        runTradeDate(1);
         runTradeDate(2);
-        Reason reason = client.submit(createSource9Fill(1, "first")).join().reason();
-        assertThatThrownBy(() -> assertThat(reason).isEqualTo(Reason.NONE))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("DATE_CLOSED");
+        assertThat(runTradeDate(3)).isEmpty();
+        applyCommands(client, createSource9Fill(1, "before any end of day"), createSource9Fill(2, "first"));
+        applyCommands(client, createSource9Fill(4, "later"));
+
+        assertThat(runTradeDate(4))
+                .as("a later date does not finish an undefined source's")
+                .isEmpty();
+        String command = "source define --source 7,9 --from-date 2026-03-01 --in-date-order";
+        assertThat(warnings).hasSize(3).last().asString().contains("'ruthven " + command + "'");
+        cluster.runJson((Object[]) command.split(" "));
+        assertThat(runJob(4)).containsExactly(getDate(1), getDate(2), getDate(3));
+    }
+
+    @Test
+    void keepsADateOpenWhileNoSourceIsDefinedOrHasBooked() throws IOException {
+        applyCommands(client, new Adjustment(FillId.ofBackOffice(getDate(1), "a"), 1, 1, ONE, ONE, "opening"));
+        runJob(1);
+        applyCommands(client, new Adjustment(FillId.ofBackOffice(getDate(2), "b"), 1, 1, ONE, ONE, "fee"));
+
+        assertThat(runJob(2)).isEmpty();
+        assertThat(warnings).last().asString().contains("source define --source S --from-date 2026-03-01");
+        applyCommands(client, createSource9Fill(1, "first"));
+    }
+
+    @Test
+    void eachSourceThatHasBookedNeedsAStatement() throws IOException {
+        defineInDateOrder("7");
+        runTradeDate(1);
+        applyCommands(client, createSource9Fill(2, "ahead of the backlog"));
+
+        assertThat(runTradeDate(2)).isEmpty();
+        assertThat(warnings).singleElement().asString().contains("source define --source 9 ");
+        applyCommands(client, createSource9Fill(1, "backlog"));
+        assertThat(runCommand(2, "--finished-sources=9")).hasSize(1);
+    }
+
+    @Test
+    void bookingsOutsideTheDefinedDatesMustBeFinishedToo() throws IOException {
+        defineInDateOrder("7");
+        applyCommands(client, new DefineSource(9, getDate(2), getDate(2)), createSource9Fill(1, "early"));
+        runTradeDate(1);
+        assertThat(runTradeDate(2)).isEmpty();
+
+        applyCommands(client, new FinishDate(9, getDate(2)), createSource9Fill(3, "late"));
+        assertThat(runTradeDate(3)).containsExactly(getDate(1), getDate(2));
+        assertThat(runTradeDate(4)).isEmpty();
+    }
+
+    private void defineInDateOrder(String sources) {
+        cluster.runJson("source", "define", "--source", sources, "--from-date", getDate(1), "--in-date-order");
     }
 
     private static Fill createSource9Fill(int day, String text) {

@@ -39,6 +39,7 @@ class RebookingArchiveTest {
         cluster.loadCsv("instruments", "instrument_id,symbol,multiplier\n1,ACME,1\n2,OIL,1\n")
                 .assertExitStatus(0);
         cluster.loadCsv("accounts", "account_id,name\n1,alpha\n").assertExitStatus(0);
+        cluster.runJson("source", "define", "--source=1", "--from-date=2026-03-02", "--in-date-order");
         loadFills(SENT_ROWS).assertExitStatus(0);
     }
 

@@ -190,6 +190,7 @@ class RiskCommandTest {
         try (ClusterFixture cluster =
                 ClusterFixture.start(directory, LocalClusterSettings.DEFAULT.withReplicaCount(1))) {
             bookFirstDay(cluster);
+            cluster.runJson("source", "define", "--source=1", "--from-date=2024-01-31", "--in-date-order");
             cluster.loadCsv(
                             "fills",
                             FILL_HEADER

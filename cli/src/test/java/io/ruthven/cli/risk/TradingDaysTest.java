@@ -57,6 +57,7 @@ class TradingDaysTest {
                     "instruments",
                     "instrument_id,symbol,currency,multiplier\n1,S0,USD,1\n2,S1,EUR,10\n3,S2,JPY,100\n4,S3,EUR,1\n");
             loadCsv("accounts", "account_id,name,desk\n1,a,odd\n2,b,even\n3,c,odd\n4,d,even\n");
+            cluster.runJson("source", "define", "--source=1", "--from-date", toDate(FIRST_DAY), "--in-date-order");
             bookFills(FIRST_DAY, 20, true);
             loadMarks(FIRST_DAY, "21:00");
             runEndOfDay(FIRST_DAY);

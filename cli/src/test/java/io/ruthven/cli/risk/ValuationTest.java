@@ -48,6 +48,7 @@ class ValuationTest {
                 Files.createTempDirectory(directory, "cluster"), LocalClusterSettings.DEFAULT.withReplicaCount(1));
         loadCsv("instruments", "instrument_id,symbol,multiplier\n1,ACME,1\n");
         loadCsv("accounts", "account_id,name\n1,alpha\n2,beta\n");
+        cluster.runJson("source", "define", "--source=1", "--from-date=2026-03-02", "--in-date-order");
         loadFill("2026-03-02", "first");
         Files.writeString(
                 directory.resolve("prices.csv"), "date,ACME\n2026-02-25,100\n2026-02-26,99\n2026-02-27,100\n");

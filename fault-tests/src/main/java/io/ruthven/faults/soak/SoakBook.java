@@ -36,7 +36,7 @@ final class SoakBook {
     private static final int ROWS_PER_DAILY_OPTION = 5000;
 
     private static final int OPTION_LIFETIME_DAYS = 5;
-    private static final int SOURCE_COUNT = 30;
+    static final int SOURCE_COUNT = 30;
 
     private final SplittableRandom random;
     private final int accountCount;

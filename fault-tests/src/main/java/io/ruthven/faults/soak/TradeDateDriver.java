@@ -40,6 +40,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
@@ -127,7 +129,10 @@ final class TradeDateDriver {
 
     private void runEndOfDay(boolean isSampled, Path extractDirectory) throws IOException {
         JobContext context = JobContext.of(client, unit -> count -> {}, System.err::println);
-        Manifest manifest = new EndOfDayJob(context, new EndOfDayRequest(date, extractDirectory, "", Set.of())).run();
+        Set<Integer> sources =
+                IntStream.rangeClosed(1, SoakBook.SOURCE_COUNT).boxed().collect(Collectors.toSet());
+        Manifest manifest =
+                new EndOfDayJob(context, new EndOfDayRequest(date, extractDirectory, "", Set.of(), sources)).run();
         if (isSampled) {
             sampledEndOfDayChecksums.put(manifest.getPosition(), manifest.getChecksum());
         } else {

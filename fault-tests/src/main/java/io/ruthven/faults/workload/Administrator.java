@@ -26,6 +26,8 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
@@ -72,12 +74,28 @@ final class Administrator {
         if (recorder.startedSources.size() < commands.script().gatewayCount()) {
             return false;
         }
-        isBacklogChecked = isBacklogChecked || runEndOfDayDuringBacklog();
+        isBacklogChecked = isBacklogChecked || (defineSources() && runEndOfDayDuringBacklog());
         if (!isBacklogChecked || !lateSource.sendRemainder() || !writeExtract(List.of())) {
             return false;
         }
         recordArchive(getExtractDirectory().resolve("fills-" + CommandFactory.PREVIOUS_DATE + ".csv.gz"));
         return true;
+    }
+
+    private boolean defineSources() {
+        String sources = IntStream.rangeClosed(1, commands.getLateSourceId())
+                .mapToObj(Integer::toString)
+                .collect(Collectors.joining(","));
+        return runJsonCommand(
+                        "source define",
+                        List.of(
+                                "source",
+                                "define",
+                                configOption,
+                                "--source=" + sources,
+                                "--from-date=" + CommandFactory.PREVIOUS_DATE,
+                                "--in-date-order"))
+                .isPresent();
     }
 
     /** The source is sending when {@code eod} starts, and then stops with half of its backlog unsent. */

@@ -53,6 +53,7 @@ final class Book implements AutoCloseable {
                         """).assertExitStatus(0);
         cluster.loadCsv("marks", "instrument_id,mark\n1,187.25\n2,-0.000123\n", "--marks-version", "close")
                 .assertExitStatus(0);
+        cluster.runJson("source", "define", "--source=1", "--from-date=2026-03-02", "--in-date-order");
         bookRound("2026-03-02");
     }
 
