@@ -3,6 +3,8 @@ package io.ruthven.fix;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +30,10 @@ final class ReportPipeline implements AutoCloseable {
     private final Runnable persistHistory;
     private final ReorderBuffer reorderBuffer = new ReorderBuffer();
     private final BlockingQueue<ReceivedReport> queue = new ArrayBlockingQueue<>(MAX_BATCH_SIZE);
+
+    /** The files of the backlog that the worker has not begun to book, oldest first. Each has a task that follows it. */
+    private final Queue<Path> scheduledFiles = new ConcurrentLinkedQueue<>();
+
     private final ExecutorService worker = Executors.newSingleThreadExecutor(task -> new Thread(task, "fix-booker"));
     private volatile boolean isStopping;
     private volatile long lastBatchNs = System.nanoTime();
@@ -91,7 +97,7 @@ final class ReportPipeline implements AutoCloseable {
                 .join();
         if (!isBooked) {
             Path file = writeBacklog(batch);
-            scheduleTask(() -> deleteBacklog(file));
+            scheduleTask(() -> deleteBacklog(List.of(file)));
         }
     }
 
@@ -123,19 +129,32 @@ final class ReportPipeline implements AutoCloseable {
     }
 
     private void scheduleFile(Path file) {
-        scheduleTask(() -> {
-            bookReports(GatewayStore.listMessages(ReportFiles.readFile(file)));
-            deleteBacklog(file);
-        });
+        scheduledFiles.add(file);
+        scheduleTask(this::bookScheduledFiles);
+    }
+
+    /** Joins files up to a full batch, because the backlog would grow whenever booking one takes longer than {@link #BACKLOG_INTERVAL_NS}. */
+    private void bookScheduledFiles() {
+        List<Path> files = new ArrayList<>();
+        List<String> messages = new ArrayList<>();
+        while (messages.size() < MAX_BATCH_SIZE && !scheduledFiles.isEmpty()) {
+            Path file = scheduledFiles.remove();
+            files.add(file);
+            messages.addAll(GatewayStore.listMessages(ReportFiles.readFile(file)));
+        }
+        if (!files.isEmpty()) {
+            bookReports(messages);
+            deleteBacklog(files);
+        }
     }
 
     private void scheduleTask(Runnable task) {
         lastTask = lastTask.thenRunAsync(task, worker);
     }
 
-    private void deleteBacklog(Path file) {
+    private void deleteBacklog(List<Path> files) {
         persistHistory.run();
-        store.backlog.deleteFile(file);
+        files.forEach(store.backlog::deleteFile);
     }
 
     private void bookReports(List<String> messages) {

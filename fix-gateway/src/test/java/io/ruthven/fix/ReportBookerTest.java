@@ -740,7 +740,7 @@ class ReportBookerTest {
                 .toList();
     }
 
-    private static String frameReport(String body) {
+    static String frameReport(String body) {
         return GatewayFixture.frameMessage("35=8|" + body);
     }
 }
