@@ -26,7 +26,8 @@ class ReportPipelineTest {
 
         try (ReportPipeline pipeline = new ReportPipeline(booker, store, batchCount::incrementAndGet)) {
             for (int number = 1; number <= 4; number++) {
-                pipeline.addReport(new ReceivedReport(number, ReportBookerTest.frameReport("17=E" + number + "|150=F|" + PURCHASE)));
+                pipeline.addReport(new ReceivedReport(
+                        number, ReportBookerTest.frameReport("17=E" + number + "|150=F|" + PURCHASE)));
                 pipeline.persistBatch(number + 1);
             }
             List<Path> files = store.backlog.listFiles();

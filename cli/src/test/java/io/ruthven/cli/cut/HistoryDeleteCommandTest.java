@@ -17,7 +17,12 @@ class HistoryDeleteCommandTest {
             Path file = directory.resolve("intraday.cut");
             Object position = cluster.runJson("cut", "create", "--output", file).get("position");
             Object pinned = cluster.runJson(
-                            "eod", "--finished-sources=1", "--trade-date", "2020-03-02", "--output-directory", directory.resolve("eod"))
+                            "eod",
+                            "--finished-sources=1",
+                            "--trade-date",
+                            "2020-03-02",
+                            "--output-directory",
+                            directory.resolve("eod"))
                     .get("position");
 
             cluster.runCommand("history", "delete", "--through-date", "2020-03-02")
@@ -41,7 +46,12 @@ class HistoryDeleteCommandTest {
                 LocalClusterSettings.DEFAULT.withReplicaCount(1).withServerSetting("max_state_machine_version", "2"))) {
             loadFill(cluster);
             Object pinned = cluster.runJson(
-                            "eod", "--finished-sources=1", "--trade-date", "2020-03-02", "--output-directory", directory.resolve("eod"))
+                            "eod",
+                            "--finished-sources=1",
+                            "--trade-date",
+                            "2020-03-02",
+                            "--output-directory",
+                            directory.resolve("eod"))
                     .get("position");
 
             assertThat(cluster.runCommand("history", "delete", "--through-date", "2020-03-02")

@@ -83,12 +83,23 @@ class MarksAndHistoryCommandTest {
         Path file = directory.resolve("intraday.cut");
         Object position = cluster.runJson("cut", "create", "--output", file).get("position");
         Object pinned = cluster.runJson(
-                        "eod", "--finished-sources=1", "--trade-date", "2020-03-02", "--output-directory", directory.resolve("eod"))
+                        "eod",
+                        "--finished-sources=1",
+                        "--trade-date",
+                        "2020-03-02",
+                        "--output-directory",
+                        directory.resolve("eod"))
                 .get("position");
 
         // The restated cut lies beyond the archived position.
         cluster.runJson(
-                "eod", "--finished-sources=1", "--trade-date", "2020-03-02", "--output-directory", directory.resolve("eod"), "--restate");
+                "eod",
+                "--finished-sources=1",
+                "--trade-date",
+                "2020-03-02",
+                "--output-directory",
+                directory.resolve("eod"),
+                "--restate");
 
         cluster.runCommand("history", "delete", "--through-date", "2020-03-02").assertExitStatus(1);
         assertThat(cluster.runJson("history", "show").get("oldest_position").asLong())

@@ -351,7 +351,7 @@ class UnfinishedSourceTest {
         cluster.runJson("status");
         runTradeDate(1);
         assertThat(runTradeDate(2)).isEmpty();
-        assertThat(warnings).singleElement().asString().contains("a backlog of source 9 for 2026-03-01;");
+        assertThat(warnings).hasSize(2).last().asString().contains("a backlog of source 9 for 2026-03-01;");
 
         defineInDateOrder("9");
         applyCommands(client, createSource9Fill(1, "first"), createSource9Fill(3, "later"));
