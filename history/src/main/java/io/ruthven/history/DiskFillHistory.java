@@ -243,7 +243,8 @@ public final class DiskFillHistory implements FillHistory, AutoCloseable {
                 .toList();
     }
 
-    private List<HistoryCursor> openStoredCursors(long firstPosition, long lastPosition) {
+    @Override
+    public List<HistoryCursor> openStoredCursors(long firstPosition, long lastPosition) {
         return new RecordCursor(log, segments, IoPacer.UNPACED, firstPosition, lastPosition)
                 .splitIntoRanges(environment.settings().getBlocksPerCursor());
     }

@@ -265,7 +265,7 @@ final class FeedApplier implements FeedListener {
 
     private FeedSubscription startSubscription() {
         SubscribeToFeed request =
-                new SubscribeToFeed(dispatched, context.threads.getSliceCount(), List.copyOf(copies.keySet()));
+                SubscribeToFeed.withPlans(dispatched, context.threads.getSliceCount(), List.copyOf(copies.keySet()));
         return FeedSubscription.start(
                 client,
                 client.getLoop(),

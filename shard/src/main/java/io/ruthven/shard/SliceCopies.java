@@ -1,5 +1,7 @@
 package io.ruthven.shard;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.feed.FeedEvent;
 import io.ruthven.protocol.feed.FeedPage;
@@ -36,6 +38,9 @@ final class SliceCopies {
         final Executor executor;
         final PagePool pool = new PagePool();
         int copyCount;
+
+        /** The copies that have yet to apply a committed plan. Only the thread accesses it. */
+        final Set<Copy> unfinishedCopies = new LinkedHashSet<>();
 
         /** Only the first is running, so a page waits for at most one block. */
         final Queue<Runnable> loads = new ArrayDeque<>();
@@ -217,6 +222,9 @@ final class SliceCopies {
     }
 
     private void passEvent(int slice, Slice contents, FeedEvent event, List<EventTask> tasks) {
+        if (event.isSliceCheckpoint()) {
+            contents.discardStagedChanges();
+        }
         if (event.isMarker()) {
             long expected = RowDigest.sumBuckets(event.bucketDigests(), slice, sliceCount);
             long actual = contents.getSummary().rowDigest();
@@ -238,9 +246,27 @@ final class SliceCopies {
         try {
             action.accept(copy.contents);
             copy.byteCount = copy.contents.getByteCount();
+            if (copy.contents.hasCommittedBucket()
+                    && thread.unfinishedCopies.add(copy)
+                    && thread.unfinishedCopies.size() == 1) {
+                thread.executor.execute(() -> finishPlans(thread));
+            }
         } catch (IllegalStateException | MalformedDataException e) {
             copy.releaseContents();
             diverged.addCopy(copy.slice, page.position(), String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** Applies one bucket per task, so that pages and reads run in between. */
+    private static void finishPlans(RowThread thread) {
+        Copy copy = thread.unfinishedCopies.iterator().next();
+        if (copy.contents != null && copy.contents.hasCommittedBucket()) {
+            copy.contents.applyCommittedBucket();
+        } else {
+            thread.unfinishedCopies.remove(copy);
+        }
+        if (!thread.unfinishedCopies.isEmpty()) {
+            thread.executor.execute(() -> finishPlans(thread));
         }
     }
 }

@@ -210,7 +210,8 @@ public final class FeedSubscription implements AutoCloseable {
                         request.sliceCount(),
                         request.slices(),
                         request.isLiveBook(),
-                        request.lastPosition()),
+                        request.lastPosition(),
+ request.receivesPlans()),
                 handler);
         if (getWatermark().position() > 0 && getWatermark().term() == 0) {
             // A cut does not name its term, so the client's watermark identifies the history instead.

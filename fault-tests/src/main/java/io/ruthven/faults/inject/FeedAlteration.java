@@ -78,6 +78,11 @@ final class FeedAlteration {
         }
 
         @Override
+        public void finishStaging(int bucket, int epochDay) {
+            output.finishStaging(bucket, epochDay);
+        }
+
+        @Override
         public void checkChanges(int bucket, int check) {
             output.checkChanges(bucket, check);
         }

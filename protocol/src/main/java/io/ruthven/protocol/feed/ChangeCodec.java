@@ -23,6 +23,8 @@ public record ChangeCodec(ByteWriter writer) implements ChangeSink {
     private static final int FIXED_DELTA = 5;
 
     private static final int CHECK = 6;
+    private static final int STAGED_CHANGES = 7;
+    private static final int END_OF_STAGING = 8;
 
     private static final int FIXED_DELTA_BYTES = 3 * Long.BYTES;
     private static final int DATE_SHIFT = Integer.SIZE;
@@ -78,7 +80,17 @@ public record ChangeCodec(ByteWriter writer) implements ChangeSink {
         writer.writeByte(CHECK).writeByte(bucket).writeInt(check);
     }
 
-    static void decodeChanges(ByteReader reader, ChangeSink sink) {
+    @Override
+    public void stageChanges(int accountId, byte[] array, int offset, int length) {
+        writer.writeByte(STAGED_CHANGES).writeVarLong(accountId).writeVarLong(length).writeRaw(array, offset, length);
+    }
+
+    @Override
+    public void finishStaging(int bucket, int epochDay) {
+        writer.writeByte(END_OF_STAGING).writeByte(bucket).writeSignedVarLong(epochDay);
+    }
+
+    public static void decodeChanges(ByteReader reader, ChangeSink sink) {
         while (reader.hasRemaining()) {
             int tag = reader.readUnsignedByte();
             switch (tag) {
@@ -89,9 +101,17 @@ public record ChangeCodec(ByteWriter writer) implements ChangeSink {
                 case ACCOUNT -> sink.putAccount(Account.decode(reader));
                 case ATTRIBUTES -> sink.setAttributes(reader.readVarInt(Integer.MAX_VALUE), Attributes.decode(reader));
                 case CHECK -> sink.checkChanges(reader.readUnsignedByte(), reader.readInt());
+                case STAGED_CHANGES -> decodeStagedChanges(reader, sink);
+                case END_OF_STAGING -> sink.finishStaging(reader.readUnsignedByte(), (int) reader.readSignedVarLong());
                 default -> throw new MalformedDataException("unknown change tag " + tag);
             }
         }
+    }
+
+    private static void decodeStagedChanges(ByteReader reader, ChangeSink sink) {
+        int accountId = reader.readVarInt(Integer.MAX_VALUE);
+        int length = reader.readVarInt(reader.getRemaining());
+        sink.stageChanges(accountId, reader.getArray(), reader.skip(length), length);
     }
 
     private static void decodeFixedDelta(byte[] array, int offset, ChangeSink sink) {

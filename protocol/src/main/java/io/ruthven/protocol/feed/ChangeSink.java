@@ -1,10 +1,17 @@
 package io.ruthven.protocol.feed;
 
+import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Attributes;
 
 /** Receives changes of rows and accounts in log order. It evaluates no rule and cannot reject. */
 public interface ChangeSink {
+    /** In a staged delta, stands for the date of the booking. No row has this date. */
+    int BOOKING_DATE = -1;
+
+    /** As the date of {@link #finishStaging}, drops the staged changes. */
+    int NO_BOOKING = -1;
+
     /**
      * Adds unscaled quantity and 128-bit cash to a row. Even a change of zero creates a missing row.
      *
@@ -31,6 +38,19 @@ public interface ChangeSink {
      * ChangeDigests#START_CHECK}. Only a sink that has had all changes since the start can compare it.
      */
     default void checkChanges(int bucket, int check) {}
+
+    /**
+     * Replaces the staged changes of an account, which have no effect before {@link #finishStaging}. They are deltas and
+     * removals in the encoding of {@link ChangeCodec}. Only a subscription with {@code receivesPlans} has them.
+     */
+    default void stageChanges(int accountId, byte[] array, int offset, int length) {
+        throw new MalformedDataException("unexpected staged changes of account " + accountId);
+    }
+
+    /** Applies the staged changes of {@code bucket} for a booking of {@code epochDay}, which may be {@link #NO_BOOKING}. */
+    default void finishStaging(int bucket, int epochDay) {
+        throw new MalformedDataException("unexpected end of the staged changes of bucket " + bucket);
+    }
 
     static int packScales(int quantityScale, int cashScale) {
         return cashScale << Byte.SIZE | quantityScale;

@@ -4,7 +4,7 @@ import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Attributes;
 import io.ruthven.protocol.cut.RowKey;
 
-/** Passes each change to the sink of its account. Checks name a bucket instead, so they are not passed on. */
+/** Passes each change to the sink of its account. Checks and the end of staging name a bucket instead, so they are not passed on. */
 @FunctionalInterface
 public interface RoutingSink extends ChangeSink {
     ChangeSink selectSink(int accountId);
@@ -32,5 +32,10 @@ public interface RoutingSink extends ChangeSink {
     @Override
     default void setAttributes(int accountId, Attributes changes) {
         selectSink(accountId).setAttributes(accountId, changes);
+    }
+
+    @Override
+    default void stageChanges(int accountId, byte[] array, int offset, int length) {
+        selectSink(accountId).stageChanges(accountId, array, offset, length);
     }
 }

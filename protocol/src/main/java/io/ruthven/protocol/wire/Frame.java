@@ -71,7 +71,8 @@ public record Frame(long requestId, Message message) {
                         readCount(in),
                         in.readList(ByteReader::readUnsignedByte),
                         in.readBoolean(),
-                        in.readVarLong())),
+                        in.readVarLong(),
+                        in.readBoolean())),
         new Type(43, Request.GetCutSummary.class, Request.GetCutSummary::decode),
         new Type(
                 44,

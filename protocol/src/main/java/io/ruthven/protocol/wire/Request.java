@@ -238,10 +238,15 @@ public sealed interface Request extends Message {
      *
      * @param isLiveBook whether to get pages only every 20 ms and at once at a cut, and no other event
      */
-    record SubscribeToFeed(Watermark after, int sliceCount, List<Integer> slices, boolean isLiveBook, long lastPosition)
+    record SubscribeToFeed(Watermark after, int sliceCount, List<Integer> slices, boolean isLiveBook, long lastPosition, boolean receivesPlans)
             implements Request {
         /** As {@code lastPosition}, where a page ends and after which only heartbeats follow. */
         public static final long UNBOUNDED = Long.MAX_VALUE - 1;
+
+        public SubscribeToFeed(
+                Watermark after, int sliceCount, List<Integer> slices, boolean isLiveBook, long lastPosition) {
+            this(after, sliceCount, slices, isLiveBook, lastPosition, false);
+        }
 
         public SubscribeToFeed(Watermark after, int sliceCount, List<Integer> slices, boolean isLiveBook) {
             this(after, sliceCount, slices, isLiveBook, UNBOUNDED);
@@ -255,7 +260,15 @@ public sealed interface Request extends Message {
         public void encodeFields(ByteWriter writer) {
             after.encode(writer);
             writer.writeVarLong(sliceCount).writeList(slices, (slice, output) -> output.writeByte(slice));
-            writer.writeBoolean(isLiveBook).writeVarLong(lastPosition);
+            writer.writeBoolean(isLiveBook).writeVarLong(lastPosition).writeBoolean(receivesPlans);
+        }
+
+        /**
+         * Subscribes to the parts of each staged plan as they are logged, instead of its changes at the commit. The subscriber
+         * must have had all parts since the last checkpoint before {@code after}.
+         */
+        public static SubscribeToFeed withPlans(Watermark after, int sliceCount, List<Integer> slices) {
+            return new SubscribeToFeed(after, sliceCount, slices, false, UNBOUNDED, true);
         }
     }
 

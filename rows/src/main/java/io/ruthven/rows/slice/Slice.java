@@ -1,5 +1,8 @@
 package io.ruthven.rows.slice;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
+import io.ruthven.protocol.slice.Slices;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Attributes;
@@ -31,6 +34,15 @@ public final class Slice implements ChangeSink {
     /** Null unless the slice has had every change since sharding started, or is a copy of one that has. */
     private @Nullable ChangeDigests changeDigests;
 
+    /** The plan that is being staged, by bucket; null if there is none. */
+    private @Nullable StagedBucket @Nullable [] stagedBuckets;
+
+    /** Deltas commute, so these wait until anything else needs them; see journal/design/plans-on-shard-servers.md. */
+    private final Queue<StagedBucket> committedBuckets = new ArrayDeque<>();
+
+    /** Includes the committed buckets. */
+    private long stagedByteCount;
+
     /** Only one thread may access the slices that share {@code pool}. */
     public Slice(PagePool pool) {
         rows = new RowTable(pool);
@@ -46,6 +58,7 @@ public final class Slice implements ChangeSink {
 
     @Override
     public void removeRow(long key) {
+        applyCommittedBuckets();
         rows.removeRow(key);
         if (changeDigests != null) {
             changeDigests.removeRow(key);
@@ -54,6 +67,7 @@ public final class Slice implements ChangeSink {
 
     @Override
     public void clearOpening(long key, int epochDay) {
+        applyCommittedBuckets();
         rows.clearOpening(key, epochDay);
         if (changeDigests != null) {
             changeDigests.clearOpening(key, epochDay);
@@ -62,6 +76,7 @@ public final class Slice implements ChangeSink {
 
     @Override
     public void putAccount(Account account) {
+        applyCommittedBuckets();
         accounts.putAccount(account);
         if (changeDigests != null) {
             changeDigests.putAccount(account);
@@ -70,6 +85,7 @@ public final class Slice implements ChangeSink {
 
     @Override
     public void setAttributes(int accountId, Attributes changes) {
+        applyCommittedBuckets();
         accounts.setAttributes(accountId, changes);
         if (changeDigests != null) {
             changeDigests.setAttributes(accountId, changes);
@@ -78,6 +94,7 @@ public final class Slice implements ChangeSink {
 
     @Override
     public void checkChanges(int bucket, int check) {
+        applyCommittedBuckets();
         if (check == ChangeDigests.START_CHECK) {
             changeDigests = changeDigests == null ? new ChangeDigests() : changeDigests;
         } else if (changeDigests != null && changeDigests.getCheck(bucket) != check) {
@@ -86,22 +103,85 @@ public final class Slice implements ChangeSink {
         }
     }
 
+    @Override
+    public void stageChanges(int accountId, byte[] array, int offset, int length) {
+        stagedBuckets = stagedBuckets == null ? new StagedBucket[Slices.BUCKET_COUNT] : stagedBuckets;
+        int bucket = Slices.getBucket(accountId);
+        StagedBucket staged = stagedBuckets[bucket] == null ? new StagedBucket() : stagedBuckets[bucket];
+        stagedBuckets[bucket] = staged;
+        stagedByteCount -= staged.getByteCount();
+        staged.stageChanges(accountId, array, offset, length);
+        stagedByteCount += staged.getByteCount();
+    }
+
+    @Override
+    public void finishStaging(int bucket, int epochDay) {
+        StagedBucket staged = stagedBuckets == null ? null : stagedBuckets[bucket];
+        if (stagedBuckets == null || staged == null) {
+            return;
+        }
+        stagedBuckets[bucket] = null;
+        staged.setBookingDate(epochDay);
+        if (epochDay == NO_BOOKING) {
+            stagedByteCount -= staged.getByteCount();
+        } else if (staged.hasRemoval()) {
+            applyCommittedBuckets();
+            applyBucket(staged);
+        } else {
+            committedBuckets.add(staged);
+        }
+    }
+
+    /** Frees an uncommitted plan, which a checkpoint has ended. */
+    public void discardStagedChanges() {
+        for (int bucket = 0; stagedBuckets != null && bucket < Slices.BUCKET_COUNT; bucket++) {
+            finishStaging(bucket, NO_BOOKING);
+        }
+        stagedBuckets = null;
+    }
+
+    public boolean hasCommittedBucket() {
+        return !committedBuckets.isEmpty();
+    }
+
+    /** Applies one bucket of a committed plan, if one is left. No read shows a difference. */
+    public void applyCommittedBucket() {
+        if (hasCommittedBucket()) {
+            applyBucket(committedBuckets.remove());
+        }
+    }
+
+    private void applyCommittedBuckets() {
+        while (hasCommittedBucket()) {
+            applyCommittedBucket();
+        }
+    }
+
+    private void applyBucket(StagedBucket staged) {
+        stagedByteCount -= staged.getByteCount();
+        staged.applyChanges(this);
+    }
+
     public @Nullable Balance findBalance(long key) {
+        applyCommittedBuckets();
         return rows.findBalance(key);
     }
 
     /** Returns a row's scales as {@link #addDelta} takes them, or null if the row does not exist. */
     public @Nullable Integer findScales(long key) {
+        applyCommittedBuckets();
         return rows.findScales(key);
     }
 
     /** Appends the rows with keys from {@code firstKey} to {@code lastKey} inclusive. */
     public void copyRows(long firstKey, long lastKey, RowBatch output) {
+        applyCommittedBuckets();
         rows.copyRange(firstKey, lastKey, output);
     }
 
     /** Visits the rows of an account, or only that of {@code instrumentId} if it is not 0. */
     public void visitAccountRows(int accountId, int instrumentId, RowVisitor visitor) {
+        applyCommittedBuckets();
         rows.visitRange(
                 RowKey.pack(accountId, instrumentId),
                 RowKey.pack(accountId, instrumentId == 0 ? Integer.MAX_VALUE : instrumentId),
@@ -119,6 +199,7 @@ public final class Slice implements ChangeSink {
 
     /** Reads no row or account other than those of the buffered changes. */
     public SliceSummary getSummary() {
+        applyCommittedBuckets();
         SliceSummary summary = rows.getSummary();
         return new SliceSummary(
                 summary.rowCount(),
@@ -129,12 +210,13 @@ public final class Slice implements ChangeSink {
 
     /** Returns the sum of the row digest and the change digest, modulo 2^64. The voters compute the same from their rules. */
     public long getDigest() {
+        applyCommittedBuckets();
         return rows.getSummary().rowDigest() + (changeDigests == null ? 0 : changeDigests.getSliceDigest(0, 1));
     }
 
     /** Returns the approximate memory of the current rows and accounts, without what only snapshots hold. */
     public long getByteCount() {
-        return rows.getPageBytes() + accounts.getByteCount();
+        return rows.getPageBytes() + accounts.getByteCount() + stagedByteCount;
     }
 
     /** Returns the pages to the pool, once no snapshot has them. The slice must not be used afterwards. */
@@ -157,6 +239,7 @@ public final class Slice implements ChangeSink {
 
     /** Copies 16 bytes per page of rows. The receiver must render or close the snapshot. */
     public SliceSnapshot takeSnapshot() {
+        applyCommittedBuckets();
         IdSection currentAccounts = accounts.mergeChanges();
         return new SliceSnapshot(
                 currentAccounts,

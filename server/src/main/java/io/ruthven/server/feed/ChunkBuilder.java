@@ -28,6 +28,11 @@ final class ChunkBuilder implements RoutingSink {
         selectBucket(bucket).checkChanges(bucket, check);
     }
 
+    @Override
+    public void finishStaging(int bucket, int epochDay) {
+        selectBucket(bucket).finishStaging(bucket, epochDay);
+    }
+
     int getByteCount() {
         return byteCountWithoutLastWriter + lastWriter.getLength();
     }

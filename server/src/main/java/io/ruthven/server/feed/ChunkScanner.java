@@ -33,13 +33,13 @@ final class ChunkScanner {
     }
 
     /** Returns at least one chunk. They are consecutive from {@code start} to {@code lastPosition}, or to the size limit. */
-    List<FeedChunk> scanRange(FillHistory history, FeedOffset start, long lastPosition) {
+    List<FeedChunk> scanRange(FeedRecords history, FeedOffset start, long lastPosition) {
         chunks = new ArrayList<>();
         byteCount = 0;
         chunkStart = start;
         position = start.position();
         recordCount = 0;
-        for (HistoryCursor cursor : history.openParallelCursors(start.position(), lastPosition)) {
+        for (HistoryCursor cursor : history.openCursors(start.position(), lastPosition)) {
             if (!scanRecords(cursor)) {
                 return chunks;
             }

@@ -1,5 +1,10 @@
 package io.ruthven.server.feed;
 
+import io.ruthven.state.history.PartCursor;
+import io.ruthven.state.history.FillHistory;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.Map;
 import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.slice.Slices;
@@ -36,8 +41,11 @@ public final class FeedService {
     private final Applier applier;
     private final ReadBarriers barriers;
 
-    /** Null until the first subscription, so that a cluster without any has no threads for it. */
-    private @Nullable FeedDispatcher dispatcher;
+    /**
+     * By {@link SubscribeToFeed#receivesPlans}, because the two kinds of subscribers cannot share chunks. Each is created for
+     * its first subscription, so that a cluster without any has no threads for it.
+     */
+    private final Map<Boolean, FeedDispatcher> dispatchers = new TreeMap<>();
 
     /** The state of the subscribers, or null if there are none. */
     private @Nullable StateMachine publishedState;
@@ -80,7 +88,7 @@ public final class FeedService {
         StateMachine state = applier.getState();
         if (state.getPosition() > publishedPosition
                 && (!isPaused || state.getLastMarkerPosition() > publishedPosition)) {
-            getDispatcher().publishSource(captureSource());
+            publishSources();
             scheduleDelayedPages();
             if (!isPaused) {
                 isPaused = true;
@@ -98,7 +106,7 @@ public final class FeedService {
         long position = publishedPosition;
         loop.schedule(Subscriber.LIVE_BOOK_INTERVAL_NS, () -> {
             areDelayedPagesScheduled = false;
-            getDispatcher().sendDelayedPages();
+            dispatchers.values().forEach(FeedDispatcher::sendDelayedPages);
             if (publishedPosition != position) {
                 scheduleDelayedPages();
             }
@@ -121,7 +129,12 @@ public final class FeedService {
         }
         checkPublishedState();
         publishedState = applier.getState();
-        getDispatcher().addSubscriber(new Subscriber(request, limits, connectionLoop, responder), captureSource());
+        publishSources();
+        dispatchers
+                .computeIfAbsent(request.receivesPlans(), unused -> createDispatcher())
+                .addSubscriber(
+                        new Subscriber(request, limits, connectionLoop, responder),
+                        createSource(request.receivesPlans()));
         scheduleHeartbeat();
     }
 
@@ -148,12 +161,12 @@ public final class FeedService {
                     ErrorCode.NOT_FOUND,
                     "a feed after position " + afterPosition + " needs the deleted history up to " + oldestPosition);
         }
-        return getDispatcher().getSubscriberCount() < MAX_SUBSCRIBER_COUNT
+        return countSubscribers() < MAX_SUBSCRIBER_COUNT
                 ? null
                 : new Failure(ErrorCode.OVERLOADED, "the limit of " + MAX_SUBSCRIBER_COUNT + " feeds is reached");
     }
 
-    private FeedSource captureSource() {
+    private void publishSources() {
         LogState log = applier.getState().getLog();
         if (applier.getState().getLastMarkerPosition() > publishedPosition) {
             cutPosition = applier.getState().getCuts().getUnconfirmedCuts().stream()
@@ -162,12 +175,26 @@ public final class FeedService {
                     .orElse(0);
         }
         publishedPosition = log.getPosition();
+        dispatchers.forEach((receivesPlans, dispatcher) -> {
+            if (dispatcher.getSubscriberCount() > 0) {
+                dispatcher.publishSource(createSource(receivesPlans));
+            }
+        });
+    }
+
+    private FeedSource createSource(boolean receivesPlans) {
+        StateMachine state = applier.getState();
+        FillHistory history = applier.getHistory();
         return new FeedSource(
-                applier.getHistory(),
+                receivesPlans ? (first, last) -> List.of(new PartCursor(history, first, last)) : history::openParallelCursors,
                 publishedPosition,
-                log::getTermAt,
+                state.getLog()::getTermAt,
                 cutPosition,
-                applier.getState().getStaging().getLastLargePosition());
+                receivesPlans ? 0 : state.getStaging().getLastLargePosition());
+    }
+
+    private int countSubscribers() {
+        return dispatchers.values().stream().mapToInt(FeedDispatcher::getSubscriberCount).sum();
     }
 
     private void scheduleHeartbeat() {
@@ -178,14 +205,14 @@ public final class FeedService {
     }
 
     private void requestReadIndex() {
-        if (getDispatcher().getSubscriberCount() == 0) {
+        if (countSubscribers() == 0) {
             publishedState = null;
             isHeartbeatPending = false;
             return;
         }
         barriers.runAfterReadIndex(
                 () -> {
-                    getDispatcher().sendHeartbeats();
+                    dispatchers.values().forEach(FeedDispatcher::sendHeartbeats);
                     isHeartbeatPending = false;
                     scheduleHeartbeat();
                 },
@@ -197,19 +224,16 @@ public final class FeedService {
 
     private void failSubscribers(Failure failure) {
         publishedState = null;
-        getDispatcher().failSubscribers(failure);
+        dispatchers.values().forEach(dispatcher -> dispatcher.failSubscribers(failure));
     }
 
-    private FeedDispatcher getDispatcher() {
-        if (dispatcher == null) {
-            dispatcher = new FeedDispatcher(
-                    limits,
-                    new ChunkCache(limits),
-                    platform.getClock(),
-                    platform.startWorkerPool("feed", 1),
-                    platform.startLowPriorityPool("feed-scan", limits.scanThreadCount()),
-                    platform::yieldCore);
-        }
-        return dispatcher;
+    private FeedDispatcher createDispatcher() {
+        return new FeedDispatcher(
+                limits,
+                new ChunkCache(limits),
+                platform.getClock(),
+                platform.startWorkerPool("feed", 1),
+                platform.startLowPriorityPool("feed-scan", limits.scanThreadCount()),
+                platform::yieldCore);
     }
 }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * threads are busy the last subscriber reaches those ahead of it, and then shares their chunks.
  */
 final class ScanScheduler {
-    record Scan(FillHistory history, FeedOffset start, long lastPosition) {
+    record Scan(FeedRecords history, FeedOffset start, long lastPosition) {
         boolean covers(FeedOffset offset) {
             return start.compareTo(offset) <= 0 && offset.position() <= lastPosition;
         }

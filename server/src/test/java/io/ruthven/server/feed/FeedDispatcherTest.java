@@ -60,8 +60,7 @@ class FeedDispatcherTest {
     private final FillHistory contents = new InMemoryFillHistory();
     private final StateMachine state =
             new StateMachine(contents, new PositionStore(PositionSettings.createSmall(1), Runnable::run), 1);
-    private final FillHistory history =
-            createProxy(FillHistory.class, arguments -> openCursors((Long) arguments[0], (Long) arguments[1]));
+    private final FeedRecords history = this::openCursors;
     private final Queue<Runnable> ownerTasks = new ArrayDeque<>();
     private final Queue<Runnable> scanTasks = new ArrayDeque<>();
     private final List<TestSubscriber> subscribers = new ArrayList<>();

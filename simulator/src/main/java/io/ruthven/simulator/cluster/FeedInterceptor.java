@@ -195,6 +195,11 @@ public final class FeedInterceptor implements FrameInterceptor {
         }
 
         @Override
+        public void finishStaging(int bucket, int epochDay) {
+            output.finishStaging(bucket, epochDay);
+        }
+
+        @Override
         public void checkChanges(int bucket, int check) {
             if (!dropsChecks || check == ChangeDigests.START_CHECK) {
                 output.checkChanges(bucket, check);

@@ -1,5 +1,10 @@
 package io.ruthven.state.feed;
 
+import io.ruthven.protocol.feed.ChangeCodec;
+import io.ruthven.state.history.StagedRuns.Boundary;
+import io.ruthven.state.history.StagedRuns;
+import java.util.Arrays;
+import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.AttributeOwner;
@@ -42,6 +47,7 @@ public final class ChangeExtractor {
     private final FillView fill = new FillView();
     private final FillTrailer trailer = new FillTrailer();
     private final BatchScales batchScales = new BatchScales();
+    private ChangeDates stagedDates = ChangeDates.of(0);
     private long cashHigh;
     private long cashLow;
 
@@ -58,10 +64,37 @@ public final class ChangeExtractor {
             extractFill(record, sink);
             return null;
         }
+        if (kind == RecordKind.STAGED_PART) {
+            extractPart(sink);
+        }
         for (int bucket = 0; kind == RecordKind.CHANGE_CHECKS && bucket < Slices.BUCKET_COUNT; bucket++) {
             sink.checkChanges(bucket, value.readInt());
         }
         return kind == RecordKind.COMMAND ? extractEntry(record, sink) : null;
+    }
+
+    /** Only a {@link io.ruthven.state.history.PartCursor} returns such a record. */
+    private void extractPart(ChangeSink sink) {
+        Boundary boundary = value.readEnum(Boundary.values());
+        if (boundary == Boundary.COMMIT || boundary == Boundary.END_OF_FIRST_PART_OF_PLAN) {
+            int epochDay = boundary == Boundary.COMMIT ? value.readUnsignedShort() : ChangeSink.NO_BOOKING;
+            for (int bucket = 0; bucket < Slices.BUCKET_COUNT; bucket++) {
+                sink.finishStaging(bucket, epochDay);
+            }
+        }
+        byte[] accounts = Arrays.copyOfRange(value.getArray(), value.getOffset(), value.getOffset() + value.getRemaining());
+        if (accounts.length == 0) {
+            return;
+        }
+        StagedCursor cursor = StagedRuns.openPart(accounts, ChangeSink.BOOKING_DATE);
+        ChangeCodec staged = new ChangeCodec(new ByteWriter());
+        for (int accountId = cursor.advanceAccount(); accountId != 0; accountId = cursor.advanceAccount()) {
+            staged.writer().clear();
+            while (cursor.advanceChange()) {
+                extractChange(cursor, staged);
+            }
+            sink.stageChanges(accountId, staged.writer().getArray(), 0, staged.writer().getLength());
+        }
     }
 
     private void extractFill(HistoryRecord record, ChangeSink sink) {
@@ -143,9 +176,10 @@ public final class ChangeExtractor {
     }
 
     /** Passes the current change of {@code cursor} to {@code sink}. */
-    public void extractChange(StagedCursor cursor, ChangeDates dates, ChangeSink sink) {
+    public void extractChange(StagedCursor cursor, ChangeSink sink) {
+        stagedDates = stagedDates.tradeDate() == cursor.getEpochDay() ? stagedDates : ChangeDates.of(cursor.getEpochDay());
         changes.wrap(cursor.getArray(), cursor.getChangeOffset(), cursor.getChangeLength());
-        extractChange(cursor.getScales(), dates, sink);
+        extractChange(cursor.getScales(), stagedDates, sink);
     }
 
     private void extractChange(int scales, ChangeDates dates, ChangeSink sink) {

@@ -41,7 +41,7 @@ final class ExpandingCursor implements HistoryCursor {
         }
     }
 
-    private static boolean isStaged(HistoryRecord record) {
+    static boolean isStaged(HistoryRecord record) {
         return record.getKeyLength() == 0
                 && RecordKind.hasStagedTag(record.getBuffer(), record.getValueOffset(), record.getValueLength());
     }

@@ -100,6 +100,9 @@ public interface FillHistory extends KeyFilter {
         return openParallelCursors(firstPosition, lastPosition);
     }
 
+    /** Does {@link #openParallelCursors(long, long)}, but returns the records of staged plans as they are stored. */
+    List<HistoryCursor> openStoredCursors(long firstPosition, long lastPosition);
+
     /** Runs {@code read}, which may open cursors, on a thread that may wait for the disk. It must not throw. */
     default <T> CompletableFuture<T> submitRead(Supplier<T> read) {
         return CompletableFuture.completedFuture(read.get());

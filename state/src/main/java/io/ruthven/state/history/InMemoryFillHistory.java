@@ -20,7 +20,7 @@ public final class InMemoryFillHistory implements FillHistory {
     private final List<HistoryRecord> records = new ArrayList<>();
     private final Map<ByteBuffer, HistoryRecord> recordsByKey = new ConcurrentHashMap<>();
     private final Set<Long> hashes = ConcurrentHashMap.newKeySet();
-    private final Expansions expansions = new Expansions((first, last) -> List.of(openStoredCursor(first, last)));
+    private final Expansions expansions = new Expansions(this::openStoredCursors);
     private volatile long seed;
     private long minNextPosition;
     private int firstOpenDate = Integer.MIN_VALUE;
@@ -146,6 +146,11 @@ public final class InMemoryFillHistory implements FillHistory {
     @Override
     public List<HistoryCursor> openParallelCursors(long firstPosition, long lastPosition, int instrumentId) {
         return List.of(expansions.expandCursor(openStoredCursor(firstPosition, lastPosition), instrumentId));
+    }
+
+    @Override
+    public List<HistoryCursor> openStoredCursors(long firstPosition, long lastPosition) {
+        return List.of(openStoredCursor(firstPosition, lastPosition));
     }
 
     private synchronized HistoryCursor openStoredCursor(long firstPosition, long lastPosition) {

@@ -29,10 +29,11 @@ public record StagedBooking(
         String principal,
         Booking booking) {
 
-    /** Writes all that the history stores at {@link #position}: the booking's annotation, its own record, and this one. */
+    /** Writes all that the history stores at {@link #position}: the commit of the parts, the booking's annotation, its own record, and this one. */
     public void writeStoredRecords(StagedRuns runs, PlanSummary summary, RecordSink sink) {
         int epochDay = booking.id().getEpochDay();
         long ownChangeCount = summary.ownChangeCount();
+        runs.writeCommit(epochDay, sink);
         Encoder encoder = new Encoder(runs, sink);
         if (ownChangeCount > 0) {
             int entryCount = Math.toIntExact((ownChangeCount + MAX_CHANGE_COUNT - 1) / MAX_CHANGE_COUNT);

@@ -10,10 +10,13 @@ import java.util.List;
 /** The parts of one staged plan in memory, and their history records. Once it is complete, any thread may read it. */
 public final class StagedRuns {
     /** Starts a record. The declaration order is the wire code. */
-    private enum Boundary {
+    public enum Boundary {
         NONE,
         END_OF_PART,
-        END_OF_FIRST_PART_OF_RUN
+        END_OF_FIRST_PART_OF_RUN,
+        END_OF_FIRST_PART_OF_PLAN,
+        /** The first record of the booking's position. It has the booking's date instead of accounts. */
+        COMMIT
     }
 
     private final List<List<byte[]>> partsByRun = new ArrayList<>();
@@ -28,7 +31,9 @@ public final class StagedRuns {
     public void addPart(StageChanges part, RecordSink sink) {
         byte[] accounts = part.accounts();
         addPart(accounts, part.startsRun());
-        Boundary last = part.startsRun() ? Boundary.END_OF_FIRST_PART_OF_RUN : Boundary.END_OF_PART;
+        Boundary last = part.partIndex() == 0
+                ? Boundary.END_OF_FIRST_PART_OF_PLAN
+                : part.startsRun() ? Boundary.END_OF_FIRST_PART_OF_RUN : Boundary.END_OF_PART;
         ByteWriter record = new ByteWriter();
         for (int offset = 0; offset < accounts.length; ) {
             record.clear();
@@ -38,6 +43,20 @@ public final class StagedRuns {
             sink.addRecord(0, 0, record.writeRaw(accounts, offset, length));
             offset += length;
         }
+    }
+
+    /** Passes the record to {@code sink} with which a booking of {@code epochDay} commits the parts, if there are any. */
+    void writeCommit(int epochDay, RecordSink sink) {
+        if (partCount > 0) {
+            ByteWriter record = RecordKind.STAGED_PART.writeTag(new ByteWriter());
+            record.writeEnum(Boundary.COMMIT);
+            sink.addRecord(0, 0, record.writeShort(epochDay));
+        }
+    }
+
+    /** Returns a cursor over the {@code accounts} of one part. The planned booking has {@code epochDay}. */
+    public static StagedCursor openPart(byte[] accounts, int epochDay) {
+        return new StagedCursor(List.of(List.of(accounts)), epochDay, 0);
     }
 
     /** Returns a cursor before the first account from {@code firstAccountId} on. The planned booking has {@code epochDay}. */

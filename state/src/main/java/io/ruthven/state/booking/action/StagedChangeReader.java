@@ -10,7 +10,6 @@ import io.ruthven.state.history.StagedCursor;
 final class StagedChangeReader implements AccountChanges.Reader {
     private final StagedCursor cursor;
     private final ChangeExtractor extractor = new ChangeExtractor();
-    private ChangeDates dates = ChangeDates.of(0);
 
     StagedChangeReader(StagedCursor cursor) {
         this.cursor = cursor;
@@ -24,8 +23,7 @@ final class StagedChangeReader implements AccountChanges.Reader {
     @Override
     public void readChanges(ChangeSink sink) {
         while (cursor.advanceChange()) {
-            dates = dates.tradeDate() == cursor.getEpochDay() ? dates : ChangeDates.of(cursor.getEpochDay());
-            extractor.extractChange(cursor, dates, sink);
+            extractor.extractChange(cursor, sink);
         }
     }
 }
