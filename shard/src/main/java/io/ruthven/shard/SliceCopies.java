@@ -1,7 +1,5 @@
 package io.ruthven.shard;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.feed.FeedEvent;
 import io.ruthven.protocol.feed.FeedPage;
@@ -21,10 +19,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;

@@ -1,5 +1,7 @@
 package io.ruthven.state;
 
+import io.ruthven.protocol.feed.ChangeSink;
+import io.ruthven.state.history.PartCursor;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.ReleaseRows;
@@ -86,7 +88,8 @@ final class ShardedFixture {
 
     /** Returns the rows of all slices in key order. */
     List<RowValue> listRows() {
-        FillHistory.scanRecords(state.history, extractedPosition + 1, state.machine.getPosition(), this::applyRecord);
+        FillHistory.scanCursors(
+List.of(new PartCursor(state.history, extractedPosition + 1, state.machine.getPosition())), this::applyRecord);
         extractedPosition = state.machine.getPosition();
         List<RowValue> rows = new ArrayList<>();
         for (Slice slice : slices) {
@@ -122,6 +125,16 @@ final class ShardedFixture {
     }
 
     private void applyRecord(HistoryRecord record) {
-        extractor.extractChanges(record, (RoutingSink) this::getSlice);
+        extractor.extractChanges(record, new RoutingSink() {
+            @Override
+            public ChangeSink selectSink(int accountId) {
+                return getSlice(accountId);
+            }
+
+            @Override
+            public void finishStaging(int bucket, int epochDay) {
+                slices[bucket % slices.length].finishStaging(bucket, epochDay);
+            }
+        });
     }
 }

@@ -4,7 +4,6 @@ import static io.ruthven.state.Commands.STOCK;
 import static io.ruthven.state.Commands.createBackOfficeId;
 import static io.ruthven.state.Commands.createId;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
 import io.ruthven.protocol.ByteWriter;
@@ -27,7 +26,6 @@ import io.ruthven.state.booking.staging.StagedPlan;
 import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -128,8 +126,7 @@ class StagedPlanTest {
         assertThat(result.reason()).isEqualTo(Reason.OVERFLOW);
     }
 
-    /** The allocations stand for the time of the sequencer, which records each account that loses a row. */
-    @Tag("known-issue")
+    /** The allocations stand for the time of the sequencer, which must remember each account that loses a row. */
     @Test
     void retirementOfFlatRowsCommitsInConstantTime() {
         int holderCount = 20_000;
@@ -144,7 +141,11 @@ class StagedPlanTest {
         state.requireApplied(retirement);
 
         long bytesPerHolder = (threads.getCurrentThreadAllocatedBytes() - startBytes) / holderCount;
-        assertThatThrownBy(() -> assertThat(bytesPerHolder).isLessThan(100)).isInstanceOf(AssertionError.class);
+        assertThat(bytesPerHolder).isLessThan(100);
+        assertThat(IntStream.rangeClosed(0, holderCount + 100)
+                        .filter(state.machine.getReferenceData()::hasRetiredRows))
+                .containsExactlyElementsOf(
+                        IntStream.rangeClosed(1, holderCount).boxed().toList());
     }
 
     private void addHolders(int holderCount, int quantity) {

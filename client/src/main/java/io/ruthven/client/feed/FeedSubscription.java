@@ -211,7 +211,7 @@ public final class FeedSubscription implements AutoCloseable {
                         request.slices(),
                         request.isLiveBook(),
                         request.lastPosition(),
- request.receivesPlans()),
+                        request.receivesPlans()),
                 handler);
         if (getWatermark().position() > 0 && getWatermark().term() == 0) {
             // A cut does not name its term, so the client's watermark identifies the history instead.

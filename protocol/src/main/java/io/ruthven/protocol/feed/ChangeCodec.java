@@ -82,7 +82,10 @@ public record ChangeCodec(ByteWriter writer) implements ChangeSink {
 
     @Override
     public void stageChanges(int accountId, byte[] array, int offset, int length) {
-        writer.writeByte(STAGED_CHANGES).writeVarLong(accountId).writeVarLong(length).writeRaw(array, offset, length);
+        writer.writeByte(STAGED_CHANGES)
+                .writeVarLong(accountId)
+                .writeVarLong(length)
+                .writeRaw(array, offset, length);
     }
 
     @Override

@@ -238,7 +238,13 @@ public sealed interface Request extends Message {
      *
      * @param isLiveBook whether to get pages only every 20 ms and at once at a cut, and no other event
      */
-    record SubscribeToFeed(Watermark after, int sliceCount, List<Integer> slices, boolean isLiveBook, long lastPosition, boolean receivesPlans)
+    record SubscribeToFeed(
+            Watermark after,
+            int sliceCount,
+            List<Integer> slices,
+            boolean isLiveBook,
+            long lastPosition,
+            boolean receivesPlans)
             implements Request {
         /** As {@code lastPosition}, where a page ends and after which only heartbeats follow. */
         public static final long UNBOUNDED = Long.MAX_VALUE - 1;

@@ -7,12 +7,18 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A growing set of non-negative IDs, in 1.3 bits each if they are consecutive and at most 80 bytes otherwise, plus 8 KB
+ * A set of non-negative IDs, in 1.3 bits each if they are consecutive and at most 80 bytes otherwise, plus 8 KB
  * for each 2^20 IDs that include one. A copy takes constant time, and shares whatever neither changes.
  *
  * <p>One thread adds and copies. A lookup on another thread may miss a new ID.
  */
 public final class IdBitmap {
+    /** Receives the members from 64 times {@code wordIndex} on, as the bits of {@code word}. */
+    @FunctionalInterface
+    public interface WordVisitor {
+        void visitWord(int wordIndex, long word);
+    }
+
     private static final int WORD_BITS = 6;
     private static final int LEAF_BITS = 9;
     private static final int NODE_BITS = 11;
@@ -46,6 +52,38 @@ public final class IdBitmap {
         if (!containsId(id)) {
             ownLeaf(id)[getWordIndex(id)] |= 1L << id;
             idCount++;
+        }
+    }
+
+    public void removeId(int id) {
+        if (containsId(id)) {
+            ownLeaf(id)[getWordIndex(id)] &= ~(1L << id);
+            idCount--;
+        }
+    }
+
+    /** Adds the IDs that {@link WordVisitor} describes. */
+    public void addWord(int wordIndex, long word) {
+        int firstId = wordIndex << WORD_BITS;
+        long[] leaf = ownLeaf(firstId);
+        idCount += Long.bitCount(word & ~leaf[getWordIndex(firstId)]);
+        leaf[getWordIndex(firstId)] |= word;
+    }
+
+    /** Visits the words that have a member, in ascending order. */
+    public void visitWords(WordVisitor visitor) {
+        @Nullable Node[] current = nodes;
+        for (int nodeIndex = 0; nodeIndex < current.length; nodeIndex++) {
+            Node node = current[nodeIndex];
+            for (int leafIndex = 0; node != null && leafIndex < NODE_LEAF_COUNT; leafIndex++) {
+                long[] leaf = node.leaves[leafIndex];
+                for (int index = 0; leaf != null && index < LEAF_WORD_COUNT; index++) {
+                    if (leaf[index] != 0) {
+                        visitor.visitWord(
+                                (nodeIndex * NODE_LEAF_COUNT + leafIndex) * LEAF_WORD_COUNT + index, leaf[index]);
+                    }
+                }
+            }
         }
     }
 

@@ -1,8 +1,5 @@
 package io.ruthven.rows.slice;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
-import io.ruthven.protocol.slice.Slices;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Attributes;
@@ -13,11 +10,14 @@ import io.ruthven.protocol.feed.ChangeDigests;
 import io.ruthven.protocol.feed.ChangeSink;
 import io.ruthven.protocol.slice.RowDigest;
 import io.ruthven.protocol.slice.SliceSummary;
+import io.ruthven.protocol.slice.Slices;
 import io.ruthven.rows.position.Balance;
 import io.ruthven.rows.position.PagePool;
 import io.ruthven.rows.position.RowTable;
 import io.ruthven.rows.position.RowVisitor;
 import io.ruthven.rows.section.IdSection;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**

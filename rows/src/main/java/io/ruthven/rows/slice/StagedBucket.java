@@ -2,10 +2,10 @@ package io.ruthven.rows.slice;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
-import io.ruthven.protocol.feed.ChangeSink;
-import io.ruthven.protocol.feed.ChangeCodec;
-import io.ruthven.rows.position.RowChangeSink;
 import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.feed.ChangeCodec;
+import io.ruthven.protocol.feed.ChangeSink;
+import io.ruthven.rows.position.RowChangeSink;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -97,7 +97,8 @@ final class StagedBucket {
         @Override
         public void addDelta(long key, int tradeDate, int scales, long quantity, long cashHigh, long cashLow) {
             if (output != null) {
-                output.addDelta(key, tradeDate == BOOKING_DATE ? epochDay : tradeDate, scales, quantity, cashHigh, cashLow);
+                output.addDelta(
+                        key, tradeDate == BOOKING_DATE ? epochDay : tradeDate, scales, quantity, cashHigh, cashLow);
             }
         }
 

@@ -3,7 +3,6 @@ package io.ruthven.server.feed;
 import io.ruthven.protocol.feed.FeedEvent;
 import io.ruthven.server.settings.FeedLimits;
 import io.ruthven.state.feed.ChangeExtractor;
-import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryCursor;
 import io.ruthven.state.history.HistoryRecord;
 import java.util.ArrayList;

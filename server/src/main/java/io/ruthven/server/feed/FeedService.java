@@ -1,10 +1,5 @@
 package io.ruthven.server.feed;
 
-import io.ruthven.state.history.PartCursor;
-import io.ruthven.state.history.FillHistory;
-import java.util.List;
-import java.util.TreeMap;
-import java.util.Map;
 import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.slice.Slices;
@@ -20,6 +15,11 @@ import io.ruthven.server.sequencer.apply.ReadBarriers;
 import io.ruthven.server.settings.FeedLimits;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.catalog.LogState;
+import io.ruthven.state.history.FillHistory;
+import io.ruthven.state.history.PartCursor;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -186,7 +186,9 @@ public final class FeedService {
         StateMachine state = applier.getState();
         FillHistory history = applier.getHistory();
         return new FeedSource(
-                receivesPlans ? (first, last) -> List.of(new PartCursor(history, first, last)) : history::openParallelCursors,
+                receivesPlans
+                        ? (first, last) -> List.of(new PartCursor(history, first, last))
+                        : history::openParallelCursors,
                 publishedPosition,
                 state.getLog()::getTermAt,
                 cutPosition,
@@ -194,7 +196,9 @@ public final class FeedService {
     }
 
     private int countSubscribers() {
-        return dispatchers.values().stream().mapToInt(FeedDispatcher::getSubscriberCount).sum();
+        return dispatchers.values().stream()
+                .mapToInt(FeedDispatcher::getSubscriberCount)
+                .sum();
     }
 
     private void scheduleHeartbeat() {

@@ -1,7 +1,6 @@
 package io.ruthven.server.feed;
 
 import io.ruthven.protocol.wire.Watermark;
-import io.ruthven.state.history.FillHistory;
 import java.util.function.LongUnaryOperator;
 
 /**

@@ -4,7 +4,6 @@ import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.server.settings.FeedLimits;
-import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryDeletedException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -52,7 +52,7 @@ public final class ReferenceCatalog {
     private RetiredIds lockedUnitIds = RetiredIds.EMPTY;
 
     /** The accounts that have lost a row of a live instrument to a retirement, from version 3 on. */
-    private RetiredIds retiredRowAccountIds = RetiredIds.EMPTY;
+    private final IdBitmap retiredRowAccountIds;
 
     /** Shared with copies. */
     private ScaleCache scaleCache;
@@ -60,6 +60,7 @@ public final class ReferenceCatalog {
     public ReferenceCatalog() {
         instruments = new PackedMap<>(Instrument::encode, Instrument::decode);
         accountIds = new IdBitmap();
+        retiredRowAccountIds = new IdBitmap();
         accounts = new PackedMap<>(Account::encode, Account::decode);
         version1Actions = new PersistentMap<>();
         actions = ActionCatalog.EMPTY;
@@ -79,7 +80,7 @@ public final class ReferenceCatalog {
         principals = original.principals;
         retiredIds = original.retiredIds;
         lockedUnitIds = original.lockedUnitIds;
-        retiredRowAccountIds = original.retiredRowAccountIds;
+        retiredRowAccountIds = original.retiredRowAccountIds.copy();
         scaleCache = original.scaleCache;
     }
 
@@ -203,9 +204,12 @@ public final class ReferenceCatalog {
     }
 
     public void recordRetiredRow(int accountId) {
-        if (!hasRetiredRows(accountId)) {
-            retiredRowAccountIds = retiredRowAccountIds.withId(accountId);
-        }
+        retiredRowAccountIds.addId(accountId);
+    }
+
+    /** Takes one step per 64 consecutive IDs. */
+    public void recordRetiredRows(IdBitmap accountIds) {
+        accountIds.visitWords(retiredRowAccountIds::addWord);
     }
 
     public boolean hasRetiredRows(int accountId) {
@@ -285,7 +289,7 @@ public final class ReferenceCatalog {
         }
         if (Feature.RETIREMENT_RECORDS.isActiveIn(version)) {
             lockedUnitIds.encode(writer);
-            retiredRowAccountIds.encode(writer);
+            RetiredIds.encodeBitmap(retiredRowAccountIds, writer);
         }
         if (Feature.ATTRIBUTES.isActiveIn(version)) {
             attributes.encode(writer);
@@ -315,7 +319,7 @@ public final class ReferenceCatalog {
         }
         if (Feature.RETIREMENT_RECORDS.isActiveIn(version)) {
             catalog.lockedUnitIds = RetiredIds.decode(reader);
-            catalog.retiredRowAccountIds = RetiredIds.decode(reader);
+            RetiredIds.decodeBitmap(reader, catalog.retiredRowAccountIds);
         }
         if (Feature.ATTRIBUTES.isActiveIn(version)) {
             catalog.attributes = AttributeTables.decode(reader);

@@ -2,12 +2,19 @@ package io.ruthven.state.catalog;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.IdBlock;
+import io.ruthven.rows.collection.IdBitmap;
 import io.ruthven.rows.collection.PackedMap;
 import io.ruthven.rows.collection.PersistentMap;
 import java.util.AbstractCollection;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** The IDs of retired instruments, as blocks in ID order. Consecutive IDs take constant space. Immutable. */
 final class RetiredIds extends AbstractCollection<IdBlock> {
@@ -76,5 +83,30 @@ final class RetiredIds extends AbstractCollection<IdBlock> {
         int index = IdBlock.getIndexOf(id);
         IdBlock block = partialBlocks.get(index);
         return block == null ? new IdBlock(index, index, 0) : block;
+    }
+
+    /** Writes what {@link #encode} would for the members of {@code ids}. */
+    static void encodeBitmap(IdBitmap ids, ByteWriter writer) {
+        List<IdBlock> partial = new ArrayList<>();
+        Deque<IdBlock> full = new ArrayDeque<>();
+        ids.visitWords((index, bits) -> {
+            if (bits != ALL_BITS) {
+                partial.add(new IdBlock(index, index, bits));
+            } else {
+                boolean isAdjacent = !full.isEmpty() && full.getLast().lastIndex() == index - 1;
+                full.add(new IdBlock(isAdjacent ? full.removeLast().index() : index, index, ALL_BITS));
+            }
+        });
+        writer.writeList(partial, IdBlock::encode).writeList(full, IdBlock::encode);
+    }
+
+    /** Adds the members of an encoded instance to {@code ids}. */
+    static void decodeBitmap(ByteReader reader, IdBitmap ids) {
+        for (IdBlock block : decode(reader)) {
+            if (block.lastIndex() > IdBlock.getIndexOf(Integer.MAX_VALUE)) {
+                throw new MalformedDataException(block + " exceeds the range of IDs");
+            }
+            IntStream.rangeClosed(block.index(), block.lastIndex()).forEach(index -> ids.addWord(index, block.bits()));
+        }
     }
 }

@@ -1,11 +1,7 @@
 package io.ruthven.state.feed;
 
-import io.ruthven.protocol.feed.ChangeCodec;
-import io.ruthven.state.history.StagedRuns.Boundary;
-import io.ruthven.state.history.StagedRuns;
-import java.util.Arrays;
-import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.AttributeOwner;
 import io.ruthven.protocol.command.Command;
@@ -19,6 +15,7 @@ import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SetAttributes;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.cut.RowKey;
+import io.ruthven.protocol.feed.ChangeCodec;
 import io.ruthven.protocol.feed.ChangeDigests;
 import io.ruthven.protocol.feed.ChangeSink;
 import io.ruthven.protocol.feed.FeedEvent;
@@ -33,6 +30,9 @@ import io.ruthven.protocol.slice.Slices;
 import io.ruthven.rows.position.RowDates;
 import io.ruthven.state.history.HistoryRecord;
 import io.ruthven.state.history.StagedCursor;
+import io.ruthven.state.history.StagedRuns;
+import io.ruthven.state.history.StagedRuns.Boundary;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,7 +82,8 @@ public final class ChangeExtractor {
                 sink.finishStaging(bucket, epochDay);
             }
         }
-        byte[] accounts = Arrays.copyOfRange(value.getArray(), value.getOffset(), value.getOffset() + value.getRemaining());
+        byte[] accounts =
+                Arrays.copyOfRange(value.getArray(), value.getOffset(), value.getOffset() + value.getRemaining());
         if (accounts.length == 0) {
             return;
         }
@@ -93,7 +94,8 @@ public final class ChangeExtractor {
             while (cursor.advanceChange()) {
                 extractChange(cursor, staged);
             }
-            sink.stageChanges(accountId, staged.writer().getArray(), 0, staged.writer().getLength());
+            sink.stageChanges(
+                    accountId, staged.writer().getArray(), 0, staged.writer().getLength());
         }
     }
 
@@ -177,7 +179,8 @@ public final class ChangeExtractor {
 
     /** Passes the current change of {@code cursor} to {@code sink}. */
     public void extractChange(StagedCursor cursor, ChangeSink sink) {
-        stagedDates = stagedDates.tradeDate() == cursor.getEpochDay() ? stagedDates : ChangeDates.of(cursor.getEpochDay());
+        stagedDates =
+                stagedDates.tradeDate() == cursor.getEpochDay() ? stagedDates : ChangeDates.of(cursor.getEpochDay());
         changes.wrap(cursor.getArray(), cursor.getChangeOffset(), cursor.getChangeLength());
         extractChange(cursor.getScales(), stagedDates, sink);
     }

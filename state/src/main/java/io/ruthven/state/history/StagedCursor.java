@@ -56,6 +56,11 @@ public final class StagedCursor {
         return (int) accountId;
     }
 
+    /** Returns whether the current account has a further change. */
+    public boolean hasChange() {
+        return changes.hasRemaining();
+    }
+
     /** Moves to the next change of the current account, and returns false if it has no more. */
     public boolean advanceChange() {
         if (!changes.hasRemaining()) {

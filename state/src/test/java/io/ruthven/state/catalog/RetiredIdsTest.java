@@ -1,5 +1,6 @@
 package io.ruthven.state.catalog;
 
+import io.ruthven.rows.collection.IdBitmap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.ByteReader;
@@ -22,6 +23,13 @@ class RetiredIdsTest {
             ByteWriter writer = new ByteWriter();
             retired.withId(ids.get(count - 1)).encode(writer);
             retired = RetiredIds.decode(new ByteReader(writer.toByteArray()));
+
+            IdBitmap bitmap = new IdBitmap();
+            RetiredIds.decodeBitmap(new ByteReader(writer.toByteArray()), bitmap);
+            ByteWriter bitmapWriter = new ByteWriter();
+            RetiredIds.encodeBitmap(bitmap, bitmapWriter);
+            assertThat(bitmap.getIdCount()).isEqualTo(count);
+            assertThat(bitmapWriter.toByteArray()).isEqualTo(writer.toByteArray());
 
             int[] expected =
                     ids.stream().limit(count).mapToInt(id -> id).sorted().toArray();

@@ -1,7 +1,6 @@
 package io.ruthven.state.booking.action;
 
 import io.ruthven.protocol.feed.ChangeSink;
-import io.ruthven.protocol.history.ChangeDates;
 import io.ruthven.rows.position.AccountChanges;
 import io.ruthven.state.feed.ChangeExtractor;
 import io.ruthven.state.history.StagedCursor;

@@ -4,15 +4,15 @@ import io.ruthven.protocol.command.BackOfficeBooking;
 import io.ruthven.protocol.command.PlanSummary;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Retirement;
+import io.ruthven.rows.collection.IdBitmap;
 import io.ruthven.state.booking.context.BookingContext;
 import io.ruthven.state.booking.context.HistoryRecorder;
-import io.ruthven.state.catalog.ReferenceCatalog;
 import io.ruthven.state.history.StagedBooking;
-import io.ruthven.state.history.StagedCursor;
 import io.ruthven.state.history.StagedRuns;
 
 /** The changes of a staged plan. The leader has checked them, and the time of their commit does not depend on their number. */
-record StagedCommit(BackOfficeBooking booking, PlanSummary summary, StagedRuns runs, long firstPosition)
+record StagedCommit(
+        BackOfficeBooking booking, PlanSummary summary, StagedRuns runs, IdBitmap changedAccountIds, long firstPosition)
         implements PlannedChanges {
     @Override
     public void commit(BookingContext context, Result result, String principal) {
@@ -24,7 +24,8 @@ record StagedCommit(BackOfficeBooking booking, PlanSummary summary, StagedRuns r
                         firstAccountId -> new StagedChangeReader(runs.openCursor(epochDay, firstAccountId)),
                         booking instanceof Retirement);
         if (booking instanceof Retirement retirement && !retirement.removesInstrument()) {
-            recordRetiredRows(context.catalogs().getReference(), runs.openCursor(epochDay, 0));
+            // Each account with a change has lost its row.
+            context.catalogs().getReference().recordRetiredRows(changedAccountIds);
         }
         long position = context.getPosition();
         long timestampMicros = context.catalogs().getLog().getTimestampMicros();
@@ -45,14 +46,5 @@ record StagedCommit(BackOfficeBooking booking, PlanSummary summary, StagedRuns r
                 .filter(split -> summary.splitPositions().contains(split.position()))
                 .toList()
                 .forEach(context::recordConversion);
-    }
-
-    /** Each account with a change has lost its row. */
-    private static void recordRetiredRows(ReferenceCatalog reference, StagedCursor cursor) {
-        for (int accountId = cursor.advanceAccount(); accountId != 0; accountId = cursor.advanceAccount()) {
-            if (cursor.advanceChange()) {
-                reference.recordRetiredRow(accountId);
-            }
-        }
     }
 }

@@ -7,9 +7,11 @@ import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.StageChanges;
 import io.ruthven.protocol.command.StagingCommand;
 import io.ruthven.protocol.command.Status;
+import io.ruthven.rows.collection.IdBitmap;
 import io.ruthven.state.booking.context.BookingContext;
 import io.ruthven.state.booking.context.RejectionException;
 import io.ruthven.state.booking.context.RemoteRows;
+import io.ruthven.state.history.StagedCursor;
 import io.ruthven.state.history.StagedRuns;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,10 @@ public final class StagingRules {
 
     private final BookingContext context;
     private StagedRuns runs = new StagedRuns();
+
+    /** Follows the parts, so that the commit of a retirement need not read them. */
+    private IdBitmap changedAccountIds = new IdBitmap();
+
     private long firstPosition;
     private long lastLargePosition;
     private @Nullable CommitAction commit;
@@ -58,6 +64,7 @@ public final class StagingRules {
 
     public void discardPlan() {
         runs = new StagedRuns();
+        changedAccountIds = new IdBitmap();
         commit = null;
     }
 
@@ -72,7 +79,8 @@ public final class StagingRules {
     PlannedChanges takeOutcome() {
         CommitAction outcome = Objects.requireNonNull(commit);
         lastLargePosition = outcome.partCount() > MAX_SMALL_PART_COUNT ? outcome.position() : lastLargePosition;
-        StagedCommit changes = new StagedCommit(outcome.booking(), outcome.summary(), runs, firstPosition);
+        StagedCommit changes =
+                new StagedCommit(outcome.booking(), outcome.summary(), runs, changedAccountIds, firstPosition);
         discardPlan();
         Result result = outcome.result();
         if (result.status() == Status.APPLIED) {
@@ -93,6 +101,14 @@ public final class StagingRules {
             return;
         }
         runs.addPart(part, context.recorder()::recordStagedBytes);
+        StagedCursor cursor = StagedRuns.openPart(part.accounts(), 0);
+        for (int accountId = cursor.advanceAccount(); accountId != 0; accountId = cursor.advanceAccount()) {
+            if (cursor.hasChange()) {
+                changedAccountIds.addId(accountId);
+            } else {
+                changedAccountIds.removeId(accountId);
+            }
+        }
         RemoteRows remote = context.book().findRemoteRows();
         if (remote != null) {
             // A change that finds such a row small again makes the leader plan its account again.
