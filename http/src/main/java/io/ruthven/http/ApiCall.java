@@ -1,5 +1,6 @@
 package io.ruthven.http;
 
+import io.ruthven.server.security.Role;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.read.ClusterReader;
 import io.ruthven.client.read.NamedRow;
@@ -163,7 +164,8 @@ final class ApiCall implements AutoCloseable {
     Response.Answer runQuery(Query query) {
         Request read = new Request.Read(new ReadBarrier(getWatermark(), true), query);
         Supplier<Response.Answer> local = () -> openSession(Purpose.SESSION).call(read, Response.Answer.class);
-        Response.Answer answer = ClusterReader.isShardQuery(query)
+        // The replica itself filters and relays the reads of an account reader.
+        Response.Answer answer = ClusterReader.isShardQuery(query) && principal.role() != Role.ACCOUNT_READER
                 ? routeRead(
                         local,
                         () -> relayQuery(

@@ -1,5 +1,6 @@
 package io.ruthven.http;
 
+import io.ruthven.server.sequencer.query.SharedClients;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
@@ -42,17 +43,7 @@ final class ClusterRelay implements AutoCloseable {
 
     /** Starts {@code operation} on a client that has seen {@code watermark}, which this replica has applied. */
     <T> CompletableFuture<T> startCall(Watermark watermark, Function<RuthvenClient, CompletableFuture<T>> operation) {
-        RuthvenClient current = openClient();
-        current.getBulkConnector().getHistory().advanceWatermark(watermark);
-        return operation.apply(current).exceptionally(error -> {
-            RequestFailedException failure = RequestFailedException.fromCause(error);
-            if (failure.getCode() != ErrorCode.HISTORY_CONFLICT) {
-                throw failure;
-            }
-            // The lost history is that of the shared client. This replica has checked that of the request.
-            current.close();
-            throw new RequestFailedException(ErrorCode.UNAVAILABLE, String.valueOf(failure.getMessage()));
-        });
+        return SharedClients.startCall(openClient(), watermark, operation);
     }
 
     @Override

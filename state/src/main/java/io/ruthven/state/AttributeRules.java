@@ -33,6 +33,9 @@ final class AttributeRules {
                 reference.setAttributes(reference.getAttributes().withName(owner, name));
             }
         }
+        if (owner == AttributeOwner.ACCOUNT) {
+            reference.markAccountValuesAsChanged();
+        }
         if (owner == AttributeOwner.INSTRUMENT || catalogs.findShards() == null) {
             addNameIndexes(command).forEachChange((changes, id) -> {
                 AttributeTables tables = reference.getAttributes();

@@ -1,5 +1,20 @@
 package io.ruthven.cli.security;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.CompletableFuture;
+import io.ruthven.protocol.command.Selection;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.MarkRead;
+import io.ruthven.client.config.ShardAddress;
+import io.ruthven.protocol.wire.ReadKey;
+import io.ruthven.protocol.cut.CutRoot;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Response;
+import io.ruthven.protocol.wire.Query;
+import io.ruthven.protocol.wire.ReadBarrier;
+import io.ruthven.protocol.wire.Watermark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.cli.local.LocalClusterSettings;
@@ -56,9 +71,10 @@ class AccountReaderTest {
     private Path configFile;
     private String token;
 
-    @Test
-    void limitedCredentialSeesNoOtherAccountThroughAnyInterface() throws Exception {
-        loadBook();
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void limitedCredentialSeesNoOtherAccountThroughAnyInterface(int shardCount) throws Exception {
+        loadBook(shardCount);
         cluster.runCommand("credential", "issue", "all", "--role=account_reader")
                 .assertExitStatus(2);
         cluster.runCommand("credential", "issue", "all", "--role=reader", "--where=desk=rates")
@@ -120,8 +136,17 @@ class AccountReaderTest {
             assertThat(limited.listAccounts().join().value())
                     .extracting(Account::name)
                     .containsExactly("second");
+            checkDirectRequests(limited);
         }
         assertThat(sendRequest("/v1/positions?account_id=1").statusCode()).isEqualTo(404);
+
+        applyCommand(new PutAccount(new Account(3, "third", "rates")));
+        setEntity(3, "Société =\\ SA");
+        long lastPosition = administrator.submit(createFill("f", 3, 42)).join().position();
+        assertThat(removeTimes(sendRequest("/v1/changes?after=0&until=" + lastPosition).body()))
+                .hasLineCount(2)
+                .contains("\"42\"")
+                .doesNotContain("777");
     }
 
     private void checkHttp(long position) throws Exception {
@@ -153,8 +178,38 @@ class AccountReaderTest {
         }
     }
 
-    private void loadBook() throws IOException {
-        cluster = ClusterFixture.start(directory, LocalClusterSettings.DEFAULT.withReplicaCount(1));
+    /** A client of its own may ask any server for anything. */
+    private void checkDirectRequests(RuthvenClient limited) {
+        Watermark watermark = new Watermark(1, 0);
+        ReadBarrier barrier = new ReadBarrier(Watermark.NONE, false);
+        Selection all = new Selection.Accounts(List.of(), Selection.Accounts.Scope.ALL);
+        List<Request> requests = List.of(
+                new Request.SubscribeToFeed(Watermark.NONE, 1, List.of(0)),
+                new Request.GetPiecePart(watermark, CutRoot.FIRST_SLICE_PIECE, 0),
+                new Request.FetchFile("slices/1/0", 0, 1),
+                new Request.Read(barrier, new Query.OpenRead(1, all)),
+                new Request.Read(barrier, Query.ReadPages.createRelease(new ReadKey(1, 1, all))));
+        requests.forEach(request -> assertForbidden(limited, 1, request));
+        for (ShardAddress shard : limited.getConfig().getShards()) {
+            requests.forEach(request -> assertForbidden(limited, shard.getId(), request));
+            assertForbidden(limited, shard.getId(), new Request.Read(barrier, new Query.Positions(7771, 0)));
+        }
+        assertThat(limited.submit(new MarkRead(1, all)).join().reason()).isEqualTo(Reason.FORBIDDEN);
+    }
+
+    private static void assertForbidden(RuthvenClient limited, int serverId, Request request) {
+        CompletableFuture<Response> response = new CompletableFuture<>();
+        limited.getLoop()
+                .execute(() -> limited.getBulkConnector().connect(limited.getLoop(), serverId).send(request, response::complete));
+        assertThat(response.join())
+                .as("%s to server %d", request, serverId)
+                .isInstanceOfSatisfying(
+                        Response.Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.FORBIDDEN));
+    }
+
+    private void loadBook(int shardCount) throws IOException {
+        LocalClusterSettings settings = LocalClusterSettings.DEFAULT.withReplicaCount(1);
+        cluster = ClusterFixture.start(directory, shardCount == 0 ? settings : settings.withShardCount(shardCount).withSliceCount(4));
         administrator = RuthvenClient.connect(cluster.getCluster().getConfigFile());
         applyCommand(new PutInstrument(new Instrument(1, "ACME", BigDecimal.ONE)));
         for (Account account : List.of(

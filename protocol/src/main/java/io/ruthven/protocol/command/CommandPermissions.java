@@ -44,7 +44,7 @@ public final class CommandPermissions {
         if (command instanceof BindIdRecipe binding) {
             return allowsTrade(binding.source());
         }
-        if (command instanceof MarkRead marker && marker.selection() instanceof Selection.Accounts) {
+        if (command.getType() == CommandType.MARK_LOOKUP) {
             return allowedCategories.test(Category.READ) || allowedCategories.test(Category.TRADE);
         }
         if (command instanceof FinishDate finish) {

@@ -28,7 +28,10 @@ public record MarkRead(long readId, Selection selection) implements Command {
 
     @Override
     public CommandType getType() {
-        return selection instanceof Selection.Rows ? CommandType.MARK_READ : CommandType.MARK_LOOKUP;
+        // A gateway may log a lookup, but must not learn attributes.
+        return selection instanceof Selection.Accounts accounts && accounts.scope() != Selection.Accounts.Scope.MATCHING_TERMS
+                ? CommandType.MARK_LOOKUP
+                : CommandType.MARK_READ;
     }
 
     @Override

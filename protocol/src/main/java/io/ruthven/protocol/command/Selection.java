@@ -32,7 +32,9 @@ public sealed interface Selection {
             ALL,
 
             /** Instead of the accounts of the keys, each slice's first one whose desk is the first key in any letter case, or its very first. */
-            FIRST_OF_DESK
+            FIRST_OF_DESK,
+            /** Instead of the accounts of the keys, those that satisfy them as the terms of an {@link AccountMatcher}. */
+            MATCHING_TERMS
         }
 
         public Accounts {

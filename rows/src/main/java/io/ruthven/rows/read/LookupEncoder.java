@@ -1,5 +1,7 @@
 package io.ruthven.rows.read;
 
+import io.ruthven.protocol.command.Attributes;
+import io.ruthven.protocol.command.AccountMatcher;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
@@ -44,6 +46,7 @@ public final class LookupEncoder implements EntryEncoder {
             case ONLY_KEYS, NUMERIC_NAMES ->
                 ofFilter(new ReferenceFilter(Table.ACCOUNTS, keys, selection.scope() == Scope.NUMERIC_NAMES), accounts);
             case ALL -> ofFirstAccounts(accounts, Integer.MAX_VALUE);
+            case MATCHING_TERMS -> ofMatches(new AccountMatcher(keys), accounts);
             case FIRST_OF_DESK ->
                 keys.isEmpty()
                         ? ofFirstAccounts(accounts, 1)
@@ -52,6 +55,15 @@ public final class LookupEncoder implements EntryEncoder {
                                 entry -> Account.decode(entry).desk().equalsIgnoreCase(keys.get(0)),
                                 1);
         };
+    }
+
+    private static LookupEncoder ofMatches(AccountMatcher matcher, IdSection accounts) {
+        return new LookupEncoder(
+                EntrySearch.ofAll(accounts),
+                entry -> matcher.matchesAccount(
+                        Account.decode(entry),
+                        Attributes.decode(new ByteReader(entry.getArray(), entry.getOffset(), entry.getRemaining()))),
+                Integer.MAX_VALUE);
     }
 
     private static LookupEncoder ofFirstAccounts(IdSection accounts, int maxCount) {

@@ -53,7 +53,7 @@ public final class HistoryService {
     /** Runs on the sequencer. */
     public CompletableFuture<byte[]> answer(Query query, StateMachine state, FillHistory history) {
         if (query instanceof Query.Changes changes) {
-            return scanChanges(changes, null, state, history);
+            return scanChanges(changes, null, state.getPosition(), state, history);
         }
         if (query instanceof Query.PositionAt time) {
             return findPosition(time.timeMicros(), new TimeSearch(state, history));
@@ -156,12 +156,12 @@ public final class HistoryService {
 
     /** Runs on the sequencer. Unless {@code accounts} is null, it selects account IDs on another thread. */
     public CompletableFuture<byte[]> scanChanges(
-            Query.Changes query, @Nullable IntPredicate accounts, StateMachine state, FillHistory history) {
-        if (query.fromPosition() == state.getPosition() + 1) {
+            Query.Changes query, @Nullable IntPredicate accounts, long endPosition, StateMachine state, FillHistory history) {
+        if (query.fromPosition() == endPosition + 1) {
             return createEmptyPage(query.fromPosition(), query.fromRecordIndex());
         }
         long lastPosition = Math.min(
-                Math.min(query.toPosition(), state.getPosition()),
+                Math.min(query.toPosition(), endPosition),
                 query.fromPosition() + PageBuilder.MAX_SCANNED_RECORDS);
         Query.History range = new Query.History(query.fromPosition(), lastPosition, query.filter());
         return startScan(

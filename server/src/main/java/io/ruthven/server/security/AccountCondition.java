@@ -1,5 +1,9 @@
 package io.ruthven.server.security;
 
+import java.util.ArrayList;
+import io.ruthven.rows.cut.AttributeTables;
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.AccountMatcher;
 import io.ruthven.protocol.command.AttributeOwner;
 import io.ruthven.protocol.command.Attributes;
 import io.ruthven.protocol.command.InvalidCommandException;
@@ -47,30 +51,30 @@ public record AccountCondition(List<String> terms) {
 
     /** Returns a thread-safe test of account IDs against {@code reference}, which must hold the accounts and not change. */
     public IntPredicate createMatcher(ReferenceCatalog reference) {
-        Map<String, Set<String>> valuesByName = new TreeMap<>();
-        for (String term : terms) {
-            String[] parts = term.split("=", 2);
-            valuesByName
-                    .computeIfAbsent(parts[0], name -> new TreeSet<>(String.CASE_INSENSITIVE_ORDER))
-                    .add(parts[1]);
-        }
-        return accountId -> !terms.isEmpty()
-                && reference.hasAccount(accountId)
-                && valuesByName.entrySet().stream()
-                        .allMatch(entry -> entry.getValue().contains(findValue(reference, accountId, entry.getKey())));
+        AccountMatcher matcher = new AccountMatcher(resolveTerms(reference.getAttributes()));
+        return accountId -> {
+            Account account = reference.findAccount(accountId);
+            return account != null
+                    && matcher.matchesAccount(
+                            account, reference.getAttributes().getAttributes(AttributeOwner.ACCOUNT, accountId));
+        };
     }
 
-    private static String findValue(ReferenceCatalog reference, int accountId, String name) {
-        if (name.equals("desk")) {
-            return Objects.requireNonNull(reference.findAccount(accountId)).desk();
+    /** Returns the terms of an {@link AccountMatcher}: none, if one names no attribute of accounts. */
+    public List<String> resolveTerms(AttributeTables attributes) {
+        List<String> resolved = new ArrayList<>();
+        for (String term : terms) {
+            String[] parts = term.split("=", 2);
+            AttributeName attribute = attributes.findName(parts[0]);
+            if (parts[0].equals(AccountMatcher.DESK_FIELD)) {
+                resolved.add(term);
+            } else if (attribute != null && attribute.kind() == AttributeOwner.ACCOUNT) {
+                resolved.add(attribute.index() + "=" + parts[1]);
+            } else {
+                return List.of();
+            }
         }
-        AttributeName attribute = reference.getAttributes().findName(name);
-        return attribute == null || attribute.kind() != AttributeOwner.ACCOUNT
-                ? ""
-                : reference
-                        .getAttributes()
-                        .getAttributes(AttributeOwner.ACCOUNT, accountId)
-                        .getValue(attribute.index());
+        return resolved;
     }
 
     /** An empty value is refused, because it would match every new account until its attributes are loaded. */

@@ -80,10 +80,6 @@ public final class CredentialStore implements Closeable {
         if (!isConfigured(principal)) {
             throw new ConfigException("principal " + principal.name() + " names no configured " + principal.role());
         }
-        if (principal.role() == Role.ACCOUNT_READER
-                && !properties.topology().shards().isEmpty()) {
-            throw new ConfigException("the role account_reader is not supported on a sharded cluster");
-        }
         Credential credential = addCredential(principal, certificateFile);
         if (!principal.role().isServer()) {
             ClusterProperties client = new ClusterProperties(

@@ -1,5 +1,6 @@
 package io.ruthven.server.sequencer;
 
+import io.ruthven.server.sequencer.query.LimitedRelay;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.RaftHost;
@@ -167,7 +168,8 @@ public final class Sequencer {
                 barriers,
                 queryWorkers,
                 new HistoryService(platform, environment.loop()),
-                new RowScanner(environment.replicaId(), cuts.getSections(), throttle, queryWorkers, clock));
+                new RowScanner(environment.replicaId(), cuts.getSections(), throttle, queryWorkers, clock),
+ new LimitedRelay(platform, environment.config(), environment.loop()));
 
         control = new ControlService(
                 raft, applier, proposals.getResends(), internalCommands, store, environment.listener());

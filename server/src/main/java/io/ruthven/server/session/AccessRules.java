@@ -123,14 +123,13 @@ public final class AccessRules {
 
     /** What loading marks needs. None of it has an account or a position. */
     private static boolean isMarketDataQuery(Query query) {
-        return isInstrumentQuery(query) || query == Query.Table.SPLITS || query == Query.Table.SUMMARY;
+        return isInstrumentQuery(query) || query instanceof Query.SliceMap || query == Query.Table.SPLITS || query == Query.Table.SUMMARY;
     }
 
     /** An account reader's other reads are not allowed here, so no server or relay answers them without its condition. */
     private static boolean isInstrumentQuery(Query query) {
         return query instanceof Query.Empty
                 || query instanceof Query.LiveMarks
-                || query instanceof Query.SliceMap
                 || query instanceof Query.Migration
                 || (query instanceof Query.Lookup lookup && lookup.filter().table() == Query.Table.INSTRUMENTS)
                 || query == Query.Table.INSTRUMENTS

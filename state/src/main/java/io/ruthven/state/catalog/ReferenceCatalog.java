@@ -40,6 +40,9 @@ public final class ReferenceCatalog {
     /** Replaced whenever an account may have changed. */
     private Object accountsVersion = new Object();
 
+    /** Replaced whenever an account or its attributes may have changed. */
+    private Object accountValuesVersion = new Object();
+
     /** Without the values of accounts once shard servers hold those. */
     private AttributeTables attributes = AttributeTables.EMPTY;
 
@@ -74,6 +77,7 @@ public final class ReferenceCatalog {
         mayHaveNumericName = original.mayHaveNumericName;
         accounts = original.accounts;
         accountsVersion = original.accountsVersion;
+        accountValuesVersion = original.accountValuesVersion;
         attributes = original.attributes;
         version1Actions = original.version1Actions;
         actions = original.actions;
@@ -160,7 +164,17 @@ public final class ReferenceCatalog {
         accounts = previous == null ? null : previous.put(account.id(), account);
         if (previous == null || !previous.equals(accounts)) {
             accountsVersion = new Object();
+            markAccountValuesAsChanged();
         }
+    }
+
+    /** Returns an object that is the same until an account or its attributes may have changed. */
+    public Object getAccountValuesVersion() {
+        return accountValuesVersion;
+    }
+
+    public void markAccountValuesAsChanged() {
+        accountValuesVersion = new Object();
     }
 
     public AttributeTables getAttributes() {

@@ -1,5 +1,9 @@
 package io.ruthven.server.sequencer.query;
 
+import java.util.concurrent.CompletableFuture;
+import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.protocol.slice.SliceMap;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
@@ -18,10 +22,11 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Answers a principal that may see only some accounts. For it, every other account is undefined. */
-public record LimitedReads(Applier applier, HistoryService history, RowScanner scanner) {
+public record LimitedReads(Applier applier, HistoryService history, RowScanner scanner, LimitedRelay relay) {
     /** Returns whether {@link #tryAnswer} removes all other accounts from the answer to {@code query}. */
     public static boolean canLimit(Query query) {
         return query instanceof Query.Positions
+                || query instanceof Query.SliceMap
                 || query == Query.Table.ACCOUNTS
                 || (query instanceof Query.Lookup lookup && lookup.filter().table() == Query.Table.ACCOUNTS)
                 || (query instanceof Query.Changes changes && !changes.includesReference());
@@ -30,22 +35,29 @@ public record LimitedReads(Applier applier, HistoryService history, RowScanner s
     /** Requires {@link #canLimit}. Returns false if the ordinary answer has only a permitted account. Runs on the sequencer. */
     boolean tryAnswer(Query query, AccountCondition condition, AnswerChannel channel) {
         StateMachine state = applier.getState();
+        if (query instanceof Query.SliceMap) {
+            // Shard servers refuse this role, so its client must send every read to a replica.
+            ByteWriter map = new ByteWriter();
+            SliceMap.UNSHARDED.encode(map);
+            channel.sendLastFragment(map.toByteArray());
+            return true;
+        }
+        if (query instanceof Query.Positions positions && positions.accountId() == 0) {
+            return false;
+        }
         if (state.isSharded()) {
-            channel.responder()
-                    .fail(
-                            ErrorCode.FAILED_PRECONDITION,
-                            "the role account_reader is not supported on a sharded cluster");
+            answerFromShards(query, condition, channel);
             return true;
         }
         ReferenceCatalog reference = state.getReferenceData().copy();
         IntPredicate isPermitted = condition.createMatcher(reference);
         if (query instanceof Query.Positions positions) {
-            if (positions.accountId() == 0 || isPermitted.test(positions.accountId())) {
+            if (isPermitted.test(positions.accountId())) {
                 return false;
             }
             channel.responder().respond(ReferenceQueries.createUndefinedAccount(positions.accountId()));
         } else if (query instanceof Query.Changes changes) {
-            channel.sendWhenComplete(history.scanChanges(changes, isPermitted, state, applier.getHistory()));
+            channel.sendWhenComplete(history.scanChanges(changes, isPermitted, state.getPosition(), state, applier.getHistory()));
         } else if (query instanceof Query.Lookup lookup) {
             Responder filtered = (response, onCopied) ->
                     channel.responder().respond(filterAccounts(response, isPermitted), onCopied);
@@ -57,6 +69,47 @@ public record LimitedReads(Applier applier, HistoryService history, RowScanner s
             new ListAnswer<>(() -> accounts.get().count(), accounts, Account::encode).send(channel);
         }
         return true;
+    }
+
+    private void answerFromShards(Query query, AccountCondition condition, AnswerChannel channel) {
+        StateMachine state = applier.getState();
+        ReferenceCatalog reference = state.getReferenceData();
+        Watermark applied = channel.watermark();
+        Supplier<CompletableFuture<IntPredicate>> loader = () -> relay.loadPermittedIds(condition, reference, applied);
+        CompletableFuture<?> answered;
+        if (query instanceof Query.Changes changes) {
+            answered = (changes.fromPosition() > applied.position()
+                            ? CompletableFuture.<IntPredicate>completedFuture(accountId -> false)
+                            : loader.get())
+                    .thenAcceptAsync(isPermitted -> sendChanges(changes, isPermitted, state, channel), relay.getSequencerLoop());
+        } else if (query instanceof Query.Positions positions) {
+            answered = loader.get()
+                    .thenCompose(isPermitted -> isPermitted.test(positions.accountId())
+                            ? relay.runQuery(query, applied)
+                            : CompletableFuture.completedFuture(ReferenceQueries.createUndefinedAccount(positions.accountId())))
+                    .thenAccept(channel.responder()::respond);
+        } else if (query instanceof Query.Lookup) {
+            answered = loader.get()
+                    .thenCombine(relay.runQuery(query, applied), (isPermitted, all) -> filterAccounts(all, isPermitted))
+                    .thenAccept(channel.responder()::respond);
+        } else {
+            answered = relay.listAccounts(condition, reference, applied).thenAccept(list -> new ListAnswer<>(
+                            list.accounts()::size, list.accounts()::stream, Account::encode)
+                    .send(new AnswerChannel(list.watermark(), channel.responder(), channel.workers())));
+        }
+        var unused = answered.exceptionally(error -> {
+            channel.responder().respond(RequestFailedException.fromCause(error).toFailure());
+            return null;
+        });
+    }
+
+    /** The page ends at the position of the request, because {@code isPermitted} may lack the accounts of later ones. */
+    private void sendChanges(Query.Changes query, IntPredicate isPermitted, StateMachine state, AnswerChannel channel) {
+        if (!state.equals(applier.getState())) {
+            throw new RequestFailedException(ErrorCode.UNAVAILABLE, "the replica has replaced its state");
+        }
+        long position = channel.watermark().position();
+        channel.sendWhenComplete(history.scanChanges(query, isPermitted, position, state, applier.getHistory()));
     }
 
     /** The answer to a lookup is one fragment. */

@@ -73,12 +73,14 @@ public final class QueryService {
     private final Executor workers;
     private final HistoryService history;
     private final RowScanner scanner;
+    private final LimitedReads limitedReads;
     private final TailWaiters tailWaiters = new TailWaiters();
     private final ReferenceTracker referenceTracker = new ReferenceTracker();
     private int inlineRowBudget = INLINE_ROWS_PER_POLL;
 
     public QueryService(
-            Applier applier, ReadBarriers barriers, Executor workers, HistoryService history, RowScanner scanner) {
+            Applier applier, ReadBarriers barriers, Executor workers, HistoryService history, RowScanner scanner, LimitedRelay relay) {
+        limitedReads = new LimitedReads(applier, history, scanner, relay);
         this.scanner = scanner;
         this.applier = applier;
         this.barriers = barriers;
@@ -138,7 +140,7 @@ public final class QueryService {
 
     private void answerQuery(Query query, @Nullable AccountCondition accounts, Responder responder) {
         AnswerChannel channel = new AnswerChannel(applier.getWatermark(), responder, workers);
-        if (accounts == null || !new LimitedReads(applier, history, scanner).tryAnswer(query, accounts, channel)) {
+        if (accounts == null || !limitedReads.tryAnswer(query, accounts, channel)) {
             answerWholeQuery(query, channel);
         }
     }
