@@ -1,5 +1,8 @@
 package io.ruthven.http;
 
+import io.ruthven.http.transport.Exchange;
+import java.io.UncheckedIOException;
+import java.io.OutputStream;
 import io.ruthven.client.HistoryToken;
 import io.ruthven.client.changes.ChangeBatch;
 import io.ruthven.client.changes.ChangeCursor;
@@ -35,7 +38,21 @@ final class ChangesEndpoint {
             call.setHeader("Ruthven-Instrument-Id", Integer.toString(subscription.instrumentId()));
         }
         call.setHeader("Ruthven-Leader-Id", Integer.toString(call.getStatus().leaderId()));
-        call.sendBytes("application/x-ndjson", batch.formatJsonLines().getBytes(StandardCharsets.UTF_8));
+        OutputStream output = call.startResponse("application/x-ndjson", Exchange.UNKNOWN_LENGTH);
+        try {
+            batch.writeJsonLines(piece -> writeText(output, piece));
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
+        output.close();
+    }
+
+    private static void writeText(OutputStream output, CharSequence text) {
+        try {
+            output.write(text.toString().getBytes(StandardCharsets.UTF_8));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static ChangeSubscription parseSubscription(ApiCall call) {

@@ -156,7 +156,7 @@ class StagedPlanScenarioTest {
 
         Result refused = cluster.awaitResult(operator.submitCommand(split));
 
-        assertThat(refused).isEqualTo(Result.ofUnknown(Reason.MEMORY_FULL));
+        assertThat(refused).isEqualTo(Result.ofRejected(Reason.ACTION_TOO_LARGE));
         assertThat(countParts()).isZero();
         assertThat(cluster.awaitResult(gateway.submitCommand(createFill(0))).status())
                 .isEqualTo(Status.APPLIED);
@@ -166,7 +166,6 @@ class StagedPlanScenarioTest {
     }
 
     @Test
-    @Tag("known-issue")
     void planThatExceedsTheHeapIsRefusedBeforeTheClientsTimeout() {
         startCluster(true);
         SimulatedReplica leader = getLeader();
@@ -176,8 +175,7 @@ class StagedPlanScenarioTest {
         CompletableFuture<Result> action = operator.submitCommand(split);
         cluster.runFor(Duration.ofSeconds(8));
 
-        assertThatThrownBy(() -> assertThat(action).isDone()).isInstanceOf(AssertionError.class);
-        assertThat(cluster.awaitResult(action)).isEqualTo(Result.ofUnknown(Reason.MEMORY_FULL));
+        assertThat(action).isCompletedWithValue(Result.ofRejected(Reason.ACTION_TOO_LARGE));
         leader.setHeapBudget(HeapBudget.UNLIMITED);
         assertThat(scenario.submitCommand(split).status()).isEqualTo(Status.APPLIED);
     }

@@ -1,5 +1,7 @@
 package io.ruthven.cli.cluster;
 
+import tools.jackson.databind.json.JsonMapper;
+import java.util.Map;
 import io.ruthven.cli.framework.CommandFailedException;
 import io.ruthven.cli.framework.ConfigFileCommand;
 import io.ruthven.cli.framework.ExitStatus;
@@ -48,6 +50,10 @@ public final class TakeoverCommand extends ConfigFileCommand {
     @Override
     protected ExitStatus runCommand() throws IOException {
         ClusterConfig config = ClusterConfig.load(configFile);
+        if (config.getLearners().stream().noneMatch(learner -> learner.site().equals(site))
+                && config.getReplicas().stream().allMatch(voter -> voter.site().equals(site))) {
+            return repeatResult(config);
+        }
         List<ReplicaAddress> voters = listSiteLearners(config);
         List<Integer> voterIds = voters.stream().map(ReplicaAddress::id).toList();
         UUID clusterId;
@@ -73,9 +79,42 @@ public final class TakeoverCommand extends ConfigFileCommand {
                             + knownPosition + "; a disk was lost during the takeover");
         }
         printInstructions(config, clusterId);
-        printResult(describeTakeover(clusterId, voterIds, summary));
+        JsonObject result = describeTakeover(clusterId, voterIds, summary);
+        printResult(result);
+        result.writeFile(getResultFile());
         VoterRegistration.recordTakeover(configFile, voters, clusterId);
         return ExitStatus.SUCCESS;
+    }
+
+    /** The cluster cannot tell the result again, because later fills change it. */
+    private ExitStatus repeatResult(ClusterConfig config) throws IOException {
+        String finding = "site " + site + " already has all voters, " + config.getReplicaIds() + ", and no learner";
+        Map<?, ?> result = Files.exists(getResultFile())
+                ? JsonMapper.shared().readValue(Files.readAllBytes(getResultFile()), Map.class)
+                : Map.of();
+        if (!config.getReplicaIds().equals(result.get("voters"))) {
+            throw new UsageException(finding + "; --site must name the site of the learners that take over");
+        }
+        printMessage(finding + "; nothing was changed, and this is the result of its takeover");
+        printInstructions(config, UUID.fromString(String.valueOf(result.get("cluster_id"))));
+        printResult(convertObject(result));
+        return ExitStatus.SUCCESS;
+    }
+
+    private Path getResultFile() {
+        return configFile.resolveSibling("takeover-result.json");
+    }
+
+    private static JsonObject convertObject(Map<?, ?> fields) {
+        JsonObject object = new JsonObject();
+        fields.forEach((name, value) -> object.put(
+                name.toString(),
+                value instanceof List<?> elements
+                        ? elements.stream()
+                                .map(element -> element instanceof Map<?, ?> nested ? convertObject(nested) : element)
+                                .toList()
+                        : value));
+        return object;
     }
 
     private List<ReplicaAddress> listSiteLearners(ClusterConfig config) {

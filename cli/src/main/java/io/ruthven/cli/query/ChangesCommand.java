@@ -51,7 +51,7 @@ public final class ChangesCommand extends ClientCommand {
         long nextProgressNs = System.nanoTime();
         do {
             ChangeBatch batch = stream.readBatch().join();
-            printLines(batch.formatJsonLines());
+            batch.writeJsonLines(this::printLines);
             if (printsProgress && (stream.isFinished() || System.nanoTime() - nextProgressNs >= 0)) {
                 nextProgressNs = System.nanoTime() + PROGRESS_INTERVAL_NS;
                 printLines("{\"position\":" + batch.position() + ",\"time\":null,\"changes\":[],\"history_token\":\""

@@ -59,12 +59,12 @@ class TakeoverCommandTest {
             assertThat(CommandResult.runJson("positions", "--account", 1, "--json", "--config", readerFile)
                             .findValuesAsString("quantity"))
                     .containsExactly("15");
+            assertThat(fixture.runJson("takeover", "--site", "main")).isEqualTo(result);
         }
     }
 
     /** A completed takeover leaves this configuration: voters in the site, and no learner. */
     @Test
-    @Tag("known-issue")
     void repeatAfterCompletionSaysThatTheSiteHasTheVoters() {
         String voters = "localhost:7000@east,localhost:7002@east,localhost:7004@east";
         CommandResult.runJson("init", "--json", "--directory", directory, "--addresses", voters);
@@ -73,9 +73,7 @@ class TakeoverCommandTest {
                         "takeover", "--site", "east", "--config", directory.resolve("cluster.properties"))
                 .err();
 
-        assertThatThrownBy(() -> assertThat(message).contains("voters"))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("has 0 learners in --site east");
+        assertThat(message).contains("site east already has all voters, [1, 2, 3]");
     }
 
     @Test

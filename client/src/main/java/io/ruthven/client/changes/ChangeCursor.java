@@ -43,7 +43,17 @@ public final class ChangeCursor {
         ChangePage page = ChangePage.decode(answer, new ChangePage.ChangeConsumer() {
             @Override
             public void acceptChange(long changePosition, long timestampMicros, RowChange change) {
-                openEvent(changePosition, timestampMicros).changes().add(change);
+                ChangeEvent event = openEvent(changePosition, timestampMicros);
+                event.changes().add(change);
+                if (event.changes().size() == PackedChanges.MIN_CHANGE_COUNT) {
+                    events.set(
+                            events.size() - 1,
+                            new ChangeEvent(
+                                    changePosition,
+                                    event.timestampMicros(),
+                                    new PackedChanges(event.changes()),
+                                    event.referenceCommands()));
+                }
             }
 
             @Override

@@ -17,8 +17,8 @@ public record ChangeEvent(
         this(position, timestampMicros, changes, List.of());
     }
 
-    /** No value of a row change needs escaping. */
-    void appendJsonLine(StringBuilder line, String formattedTime) {
+    /** No value of a row change needs escaping. {@code onChange} follows each, and may empty {@code line}. */
+    void appendJsonLine(StringBuilder line, String formattedTime, Runnable onChange) {
         line.append("{\"position\":").append(position);
         line.append(",\"time\":\"").append(formattedTime).append("\",\"changes\":[");
         String separator = "";
@@ -29,6 +29,7 @@ public record ChangeEvent(
             line.append("\",\"cash_change\":\"").append(change.cash().toPlainString());
             line.append(change.removed() ? "\",\"removed\":true}" : "\"}");
             separator = ",";
+            onChange.run();
         }
         line.append(']');
         if (!referenceCommands.isEmpty()) {

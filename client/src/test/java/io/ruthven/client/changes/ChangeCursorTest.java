@@ -1,5 +1,7 @@
 package io.ruthven.client.changes;
 
+import java.util.stream.IntStream;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.ByteWriter;
@@ -34,5 +36,28 @@ class ChangeCursorTest {
         new ChangePage.Encoder(page).writeChange(7, 0, new RowChange(accountId, 1, BigDecimal.TEN, BigDecimal.ZERO));
         HistoryPage.writeEnd(page, nextPosition, nextRecordIndex);
         return page.toByteArray();
+    }
+
+    @Test
+    void largeEventIsPackedAndWrittenInBoundedPieces() {
+        List<RowChange> changes = IntStream.rangeClosed(1, 50_001)
+                .mapToObj(id -> new RowChange(id, 7, BigDecimal.valueOf(id, 2), BigDecimal.valueOf(-id).pow(5), id % 9 == 0))
+                .toList();
+        ByteWriter page = new ByteWriter();
+        ChangePage.Encoder encoder = new ChangePage.Encoder(page);
+        changes.forEach(change -> encoder.writeChange(5, 1, change));
+        page.writeVarLong(0).writeVarLong(6);
+        List<String> pieces = new ArrayList<>();
+
+        ChangeBatch batch = new ChangeCursor(ChangeSubscription.after(4)).acceptPage(page.toByteArray());
+        batch.writeJsonLines(piece -> pieces.add(piece.toString()));
+
+        assertThat(batch.events().get(0).changes()).isInstanceOf(PackedChanges.class).isEqualTo(changes);
+        assertThat(pieces).hasSizeGreaterThan(3).allMatch(piece -> piece.length() < 1_100_000);
+        assertThat(String.join("", pieces))
+                .startsWith("{\"position\":5,")
+                .endsWith("}]}\n")
+                .hasLineCount(1)
+                .satisfies(line -> assertThat(line.split("[\\[,]\\{\"account_id\":")).hasSize(1 + changes.size()));
     }
 }

@@ -98,6 +98,9 @@ public enum Reason {
             "the names of accounts are on shard servers, and one of their slices has no serving copy", NO_QUORUM),
     MIGRATION_NOT_READY("the shard servers do not hold a stable copy of the rows yet", NO_QUORUM),
     ALREADY_SHARDED("the rows are on shard servers, and cannot move back to the voters", CONTENTS_DIFFER),
+    ACTION_TOO_LARGE(
+            "planning the action needs more heap than the leader has free; give each voter a larger heap, and repeat it",
+            MALFORMED),
     ;
 
     private static final Reason[] VALUES = values();

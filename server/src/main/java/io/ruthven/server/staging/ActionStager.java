@@ -35,18 +35,12 @@ public final class ActionStager {
     /** Beyond this, the commit no longer waits for the snapshots that would delay its apply. */
     private static final long SNAPSHOT_TIMEOUT_NS = 30_000_000_000L;
 
-    /** A refusal answers the resends for this long. The heap's figure may then show memory that was freed. */
-    private static final long REFUSAL_INTERVAL_NS = 5_000_000_000L;
-
-    private record Refusal(PlanSubject subject, Failure failure, long endNs) {}
-
     private final StagingEnvironment environment;
     private final ReplicatedLog raft;
     private final Applier applier;
     private final WatchCoordinator watches;
     private @Nullable Executor worker;
     private @Nullable PlanJob job;
-    private @Nullable Refusal refusal;
     private long nowNs;
     private long startNs;
     private long requestNs;
@@ -89,10 +83,6 @@ public final class ActionStager {
      * @return whether the outcome is proposed, so that the booking must start the next entry
      */
     public boolean requestCommit(PlanSubject subject, boolean hasOpenEntry, Consumer<Failure> onRefusal) {
-        if (refusal != null && refusal.subject.equals(subject) && nowNs - refusal.endNs < 0) {
-            onRefusal.accept(refusal.failure);
-            return false;
-        }
         if (job != null && !job.subject.equals(subject)) {
             if (nowNs - requestNs <= PREEMPTION_TIMEOUT_NS) {
                 return false;
@@ -102,12 +92,7 @@ public final class ActionStager {
         requestNs = nowNs;
         InstrumentScan scan = job == null ? null : job.findIncompleteScan();
         boolean isScanLate = scan != null && nowNs - scan.getLastReportNs() >= scanTimeoutNs;
-        Failure failure = job == null ? null : job.findRefusal();
-        if (failure != null) {
-            discardJob();
-            refusal = new Refusal(subject, failure, nowNs + REFUSAL_INTERVAL_NS);
-            onRefusal.accept(failure);
-        } else if (isScanLate && scanTimeoutNs == MAX_SCAN_TIMEOUT_NS) {
+        if (isScanLate && scanTimeoutNs == MAX_SCAN_TIMEOUT_NS) {
             discardJob();
             onRefusal.accept(new Failure(
                     ErrorCode.UNAVAILABLE,
@@ -148,7 +133,7 @@ public final class ActionStager {
     }
 
     private boolean tryCommit(PlanJob current, boolean hasOpenEntry) {
-        boolean isThrottled = current.isNearlyCurrent() && !applier.hasCapacityForStagedPlan();
+        boolean isThrottled = current.isNearlyCurrent() && !current.isRefused() && !applier.hasCapacityForStagedPlan();
         throttledSinceNs = isThrottled ? throttledSinceNs : nowNs;
         if (!current.isNearlyCurrent()
                 || current.hasFailed()

@@ -1,5 +1,8 @@
 package io.ruthven.server.staging;
 
+import io.ruthven.protocol.command.PlanSummary;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
 import io.ruthven.consensus.ReplicatedLog;
 import io.ruthven.protocol.command.CommitAction;
 import io.ruthven.protocol.wire.ErrorCode;
@@ -51,7 +54,7 @@ final class PlanJob {
     private int queuedTaskCount;
     private boolean isReadingSnapshot;
     private boolean hasFailed;
-    private @Nullable Failure refusal;
+    private boolean isRefused;
 
     private int roundCount;
     private boolean isRoundOpen;
@@ -134,14 +137,16 @@ final class PlanJob {
         return hasFailed;
     }
 
-    /** Returns why the job has failed if a new one would fail too, and otherwise null. */
-    @Nullable
-    Failure findRefusal() {
-        return refusal;
+    /** Returns whether the outcome is a rejection for lack of heap. */
+    boolean isRefused() {
+        return isRefused;
     }
 
     /** Does what the worker's last task allows. */
     void advancePlan(long nowNs) {
+        if (isRefused) {
+            return;
+        }
         if (isRoundOpen && nowNs - roundStartNs > SHORT_ROUND_NS && slowRoundCount < MAX_SLOW_ROUND_COUNT) {
             // A round can be long after short ones: the one that ends a plan's failures logs every account.
             isNearlyCurrent = false;
@@ -170,6 +175,11 @@ final class PlanJob {
      * booking in the next entry. Returns the index of the commit, or 0 if the plan is not that far.
      */
     long tryCommit(long nowNs) {
+        if (isRefused) {
+            Result rejection = Result.ofRejected(Reason.ACTION_TOO_LARGE);
+            return raft.propose(EntryPayload.encodeInternal(new CommitAction(
+                    state.getPosition() + 2, subject.booking(), 0, rejection, List.of(), PlanSummary.EMPTY)));
+        }
         if (queuedTaskCount > 0 || hasFailed || isRoundOpen || !isNearlyCurrent || !isTailShort() || !checkValidity()) {
             return 0;
         }
@@ -193,13 +203,16 @@ final class PlanJob {
         return raft.propose(EntryPayload.encodeInternal(commit));
     }
 
-    /** Exceeding the heap would stop the fills, and end the term of each leader that tried. */
+    /**
+     * Exceeding the heap would stop the fills, and end the term of each leader that tried. The rejection is logged like any
+     * outcome, so no resend can apply the booking afterwards.
+     */
     private void refusePlan() {
         String message = "planning " + subject.booking().id() + " needs about " + (plan.getRequiredHeapBytes() >> 20)
                 + " MiB of the leader's heap, and " + (maxHeapBytes >> 20) + " MiB are free";
         LOG.warn("Refusing a command: {}", message);
-        refusal = new Failure(ErrorCode.MEMORY_FULL, message);
-        hasFailed = true;
+        isRefused = true;
+        isNearlyCurrent = true;
     }
 
     private Runnable startRound(long nowNs) {

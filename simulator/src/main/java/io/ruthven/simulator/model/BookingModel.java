@@ -17,6 +17,9 @@ final class BookingModel {
     final Book book = new Book();
     private ChainModel chains = new ChainModel(book);
 
+    /** The position of the last booking for whose plan the leader has stated that it lacks the heap. */
+    long refusedPosition;
+
     boolean hasClosedDate(List<? extends Booking> bookings) {
         return bookings.stream().map(Booking::id).anyMatch(book::isClosed);
     }
@@ -51,6 +54,7 @@ final class BookingModel {
         ChainModel stagedChains = chains.copy();
         RuleModel rules = new RuleModel(book, stagedChains);
         try {
+            Book.require(book.position != refusedPosition);
             for (Booking booking : bookings) {
                 Book.require(book.booked.put(booking.id(), new Book.Booked(book.position, booking)) == null);
                 booking.accept(rules);

@@ -1,5 +1,6 @@
 package io.ruthven.simulator.model;
 
+import io.ruthven.protocol.command.CommitAction;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.AdvanceLogTime;
 import io.ruthven.protocol.command.Booking;
@@ -198,6 +199,9 @@ public final class ReferenceModel {
 
     /** Applies the command at the next log position. */
     public void applyCommand(Command command) {
+        if (command instanceof CommitAction commit && commit.result().reason() == Reason.ACTION_TOO_LARGE) {
+            bookingModel.refusedPosition = commit.position();
+        }
         book.position = ++position;
         results.recordCommand(position, command);
         retention.applyCommand(command);
