@@ -1,5 +1,6 @@
 package io.ruthven.monitor;
 
+import io.ruthven.monitor.PhaseTimer.Phase;
 import io.ruthven.client.ReferenceDataLoader;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.Versioned;
@@ -56,6 +57,7 @@ public final class BookFollower {
 
     private final RuthvenClient client;
     private final EventLog events;
+    private final PhaseTimer timer;
     private final Book book;
     private final String currency;
     private final DailyBaseline baseline;
@@ -76,7 +78,8 @@ public final class BookFollower {
     private long nextMissingInputCheckNs = System.nanoTime();
 
     /** Loads a new cut. There are no limits until {@link #replaceLimits}. */
-    BookFollower(RuthvenClient client, @Nullable String requestedCurrency, BaselineSource baselines, EventLog events) {
+    BookFollower(RuthvenClient client, @Nullable String requestedCurrency, BaselineSource baselines, EventLog events, PhaseTimer timer) {
+        this.timer = timer;
         this.client = client;
         this.events = events;
         int sliceCount = client.getSliceMap().join().value().getSliceCount();
@@ -221,6 +224,7 @@ public final class BookFollower {
             if (position < marks.value().firstPosition()) {
                 return;
             }
+            Phase previous = timer.enterPhase(Phase.PRICING);
             if (areInstrumentsChanged) {
                 areInstrumentsChanged = false;
                 limits.indexInstruments();
@@ -229,7 +233,9 @@ public final class BookFollower {
                 valuation = new Valuation(
                         book, new Prices(marks.value().marks(), marks.value().exchangeRates(), currency));
             }
+            timer.enterPhase(Phase.REVALUING);
             limits.revalueCells(valuation);
+            timer.enterPhase(previous);
         }
         limits.checkLimits(position);
     }
@@ -268,7 +274,9 @@ public final class BookFollower {
 
     private void fetchMarks() throws InterruptedException {
         LiveMarks previous = marks.value();
+        Phase previousPhase = timer.enterPhase(Phase.FETCHING_MARKS);
         marks = ChangeReader.retryCall(() -> ReferenceDataLoader.readLiveMarks(client));
+        timer.enterPhase(previousPhase);
         if (marks.value().firstPosition() != previous.firstPosition()) {
             discardValuation();
         }

@@ -1,5 +1,6 @@
 package io.ruthven.monitor;
 
+import io.ruthven.monitor.PhaseTimer.Phase;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.changes.ChangeEvent;
 import io.ruthven.monitor.book.GroupScan;
@@ -42,6 +43,7 @@ public final class Monitor implements AutoCloseable {
     private final Function<RuthvenClient, BaselineSource> baselineFactory;
     private final Consumer<String> log;
     private final EventLog events = new EventLog();
+    private final PhaseTimer timer = new PhaseTimer();
     private final ProfitHistory history = new ProfitHistory();
     private final TaskQueue shortTasks = new TaskQueue(Duration.ofMillis(250));
 
@@ -104,6 +106,10 @@ public final class Monitor implements AutoCloseable {
 
     public EventLog getEvents() {
         return events;
+    }
+
+    public PhaseTimer getTimer() {
+        return timer;
     }
 
     public ProfitHistory getProfitHistory() {
@@ -198,13 +204,16 @@ public final class Monitor implements AutoCloseable {
 
     private void followHistory(RuthvenClient opened) throws InterruptedException {
         currentAtNs = System.nanoTime();
-        BookFollower follower = new BookFollower(opened, currency, baselineFactory.apply(opened), events);
+        timer.enterPhase(Phase.LOADING);
+        BookFollower follower = new BookFollower(opened, currency, baselineFactory.apply(opened), events, timer);
         currency = follower.getCurrency();
         follower.replaceLimits(limitsFile, settings.allowsUnknownKeys() || started.isDone(), savedStatuses);
         try (ChangeReader changes = new ChangeReader(opened, follower.getPosition(), currentAtNs)) {
             reader = changes;
             while (!isClosed) {
+                timer.enterPhase(Phase.WAITING);
                 ChangeReader.TimedBatch timed = changes.pollBatch(POLL_TIMEOUT_MS);
+                timer.enterPhase(Phase.BOOKINGS);
                 if (timed != null) {
                     applyBatch(follower, timed);
                 }
@@ -240,6 +249,7 @@ public final class Monitor implements AutoCloseable {
         if (!follower.isValued()) {
             return;
         }
+        Phase previous = timer.enterPhase(Phase.READS);
         long nowNs = System.nanoTime();
         if (nowNs - nextSummaryNs >= 0) {
             nextSummaryNs = nowNs + SUMMARY_INTERVAL_NS;
@@ -249,6 +259,7 @@ public final class Monitor implements AutoCloseable {
         }
         shortTasks.runTasks(follower);
         scans.runTasks(follower);
+        timer.enterPhase(previous);
     }
 
     private BookSummary publishSummary(BookFollower follower) {

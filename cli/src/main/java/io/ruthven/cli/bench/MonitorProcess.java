@@ -1,5 +1,8 @@
 package io.ruthven.cli.bench;
 
+import java.util.stream.Collectors;
+import java.util.regex.Pattern;
+import java.util.Map;
 import io.ruthven.client.file.OutputFile;
 import io.ruthven.loadgen.run.Supervisor;
 import java.io.IOException;
@@ -60,6 +63,16 @@ final class MonitorProcess {
 
     JsonNode getJson(String path) {
         return JsonMapper.shared().readTree(openStream(path));
+    }
+
+    /** Returns the seconds that the monitor has spent in each phase. */
+    Map<String, Double> readPhaseSeconds() throws IOException {
+        try (InputStream metrics = openStream("metrics")) {
+            return Pattern.compile("ruthven_monitor_phase_seconds\\{phase=\"(\\w+)\"} (\\S+)")
+                    .matcher(new String(metrics.readAllBytes(), StandardCharsets.UTF_8))
+                    .results()
+                    .collect(Collectors.toMap(match -> match.group(1), match -> Double.parseDouble(match.group(2))));
+        }
     }
 
     /** Waits for a summary of the book that satisfies {@code condition}, and returns it. */

@@ -1,5 +1,6 @@
 package io.ruthven.cli.bench;
 
+import java.util.TreeMap;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.loadgen.cluster.Market;
 import io.ruthven.loadgen.measure.CpuMeter;
@@ -106,9 +107,11 @@ final class MonitorScenario {
                         () -> repeatEverySecond(() -> List.of("v1/status", "v1/limits", "v1/figures?group_by=desk")
                                 .forEach(monitor::getJson))));
         job.warmUp();
+        Map<String, Double> startSeconds = monitor.readPhaseSeconds();
         CpuMeter meter = new CpuMeter(List.of(monitor.getHandle()));
         Period period = job.measurePeriod("the monitor beside the main job");
         double monitorCores = meter.getMaxCores();
+        BenchmarkResults phases = describePhases(startSeconds, monitor.readPhaseSeconds());
         isStopped = true;
         tasks.forEach(supervisor::joinTask);
         BenchmarkResults figures = job.finishRun(period);
@@ -116,7 +119,17 @@ final class MonitorScenario {
         supervisor.joinTask(subscriber);
         return figures.putAll(describeEvents(period.interval()))
                 .put("limits", monitor.getLimitCount())
-                .put("monitor_cores", monitorCores);
+                .put("monitor_cores", monitorCores)
+                .put("monitor_phase_percent", phases);
+    }
+
+    private static BenchmarkResults describePhases(Map<String, Double> startSeconds, Map<String, Double> endSeconds) {
+        Map<String, Double> seconds = new TreeMap<>(endSeconds);
+        startSeconds.forEach((phase, start) -> seconds.merge(phase, -start, Double::sum));
+        double totalSeconds = seconds.values().stream().mapToDouble(value -> value).sum();
+        BenchmarkResults percentages = new BenchmarkResults();
+        seconds.forEach((phase, value) -> percentages.put(phase, 100 * value / totalSeconds));
+        return percentages;
     }
 
     /** The levels are near the figures, so that fills and marks keep crossing them. */

@@ -51,7 +51,7 @@ public final class TakeoverCommand extends ConfigFileCommand {
     protected ExitStatus runCommand() throws IOException {
         ClusterConfig config = ClusterConfig.load(configFile);
         if (config.getLearners().stream().noneMatch(learner -> learner.site().equals(site))
-                && config.getReplicas().stream().allMatch(voter -> voter.site().equals(site))) {
+                && config.getReplicaIds().stream().allMatch(id -> config.getSite(id).equals(site))) {
             return repeatResult(config);
         }
         List<ReplicaAddress> voters = listSiteLearners(config);

@@ -1,5 +1,6 @@
 package io.ruthven.monitor.web;
 
+import io.ruthven.monitor.PhaseTimer.Phase;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
@@ -43,6 +44,13 @@ final class Metrics {
             answer.value().forEach(metrics::addLimit);
         }
         metrics.addStatus(status);
+        for (Phase phase : Phase.values()) {
+            metrics.addGauge(
+                    "phase_seconds",
+                    "Time of the thread that checks limits, since the start",
+                    Labels.of("phase", phase.toString()),
+                    monitor.getTimer().getSeconds(phase));
+        }
         ByteArrayOutputStream text = new ByteArrayOutputStream();
         List<MetricSnapshot> snapshots = metrics.gauges.values().stream()
                 .<MetricSnapshot>map(GaugeSnapshot.Builder::build)
