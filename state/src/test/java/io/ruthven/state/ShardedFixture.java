@@ -1,7 +1,5 @@
 package io.ruthven.state;
 
-import io.ruthven.protocol.feed.ChangeSink;
-import io.ruthven.state.history.PartCursor;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.ReleaseRows;
@@ -15,6 +13,7 @@ import io.ruthven.protocol.command.WatchRows;
 import io.ruthven.protocol.command.WatchTarget;
 import io.ruthven.protocol.cut.AccountEntry;
 import io.ruthven.protocol.cut.RowKey;
+import io.ruthven.protocol.feed.ChangeSink;
 import io.ruthven.protocol.feed.RoutingSink;
 import io.ruthven.protocol.slice.Slices;
 import io.ruthven.rows.position.Balance;
@@ -26,6 +25,7 @@ import io.ruthven.state.client.DeferredClients;
 import io.ruthven.state.feed.ChangeExtractor;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryRecord;
+import io.ruthven.state.history.PartCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -89,7 +89,8 @@ final class ShardedFixture {
     /** Returns the rows of all slices in key order. */
     List<RowValue> listRows() {
         FillHistory.scanCursors(
-List.of(new PartCursor(state.history, extractedPosition + 1, state.machine.getPosition())), this::applyRecord);
+                List.of(new PartCursor(state.history, extractedPosition + 1, state.machine.getPosition())),
+                this::applyRecord);
         extractedPosition = state.machine.getPosition();
         List<RowValue> rows = new ArrayList<>();
         for (Slice slice : slices) {

@@ -142,8 +142,7 @@ class StagedPlanTest {
 
         long bytesPerHolder = (threads.getCurrentThreadAllocatedBytes() - startBytes) / holderCount;
         assertThat(bytesPerHolder).isLessThan(100);
-        assertThat(IntStream.rangeClosed(0, holderCount + 100)
-                        .filter(state.machine.getReferenceData()::hasRetiredRows))
+        assertThat(IntStream.rangeClosed(0, holderCount + 100).filter(state.machine.getReferenceData()::hasRetiredRows))
                 .containsExactlyElementsOf(
                         IntStream.rangeClosed(1, holderCount).boxed().toList());
     }

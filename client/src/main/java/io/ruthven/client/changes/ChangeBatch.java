@@ -1,8 +1,8 @@
 package io.ruthven.client.changes;
 
-import java.util.function.Consumer;
 import io.ruthven.protocol.EpochMicros;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The next events of a stream, in log order. A batch without events still reports progress.

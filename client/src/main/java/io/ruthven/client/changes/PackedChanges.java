@@ -43,7 +43,9 @@ final class PackedChanges extends AbstractList<RowChange> implements RandomAcces
     @Override
     public RowChange get(int index) {
         int blockIndex = Objects.checkIndex(index, changeCount) / CHANGES_PER_BLOCK;
-        Block block = blockIndex < fullBlocks.size() ? fullBlocks.get(blockIndex) : new Block(lastBytes.getArray(), lastOffsets);
+        Block block = blockIndex < fullBlocks.size()
+                ? fullBlocks.get(blockIndex)
+                : new Block(lastBytes.getArray(), lastOffsets);
         int offset = block.offsets[index % CHANGES_PER_BLOCK];
         return RowChange.decode(new ByteReader(block.bytes, offset, block.bytes.length - offset));
     }

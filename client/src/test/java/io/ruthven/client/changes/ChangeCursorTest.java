@@ -1,7 +1,5 @@
 package io.ruthven.client.changes;
 
-import java.util.stream.IntStream;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.ByteWriter;
@@ -9,7 +7,9 @@ import io.ruthven.protocol.history.ChangePage;
 import io.ruthven.protocol.history.HistoryPage;
 import io.ruthven.protocol.history.RowChange;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ChangeCursorTest {
@@ -41,7 +41,12 @@ class ChangeCursorTest {
     @Test
     void largeEventIsPackedAndWrittenInBoundedPieces() {
         List<RowChange> changes = IntStream.rangeClosed(1, 50_001)
-                .mapToObj(id -> new RowChange(id, 7, BigDecimal.valueOf(id, 2), BigDecimal.valueOf(-id).pow(5), id % 9 == 0))
+                .mapToObj(id -> new RowChange(
+                        id,
+                        7,
+                        BigDecimal.valueOf(id, 2),
+                        BigDecimal.valueOf(-id).pow(5),
+                        id % 9 == 0))
                 .toList();
         ByteWriter page = new ByteWriter();
         ChangePage.Encoder encoder = new ChangePage.Encoder(page);
@@ -52,12 +57,15 @@ class ChangeCursorTest {
         ChangeBatch batch = new ChangeCursor(ChangeSubscription.after(4)).acceptPage(page.toByteArray());
         batch.writeJsonLines(piece -> pieces.add(piece.toString()));
 
-        assertThat(batch.events().get(0).changes()).isInstanceOf(PackedChanges.class).isEqualTo(changes);
+        assertThat(batch.events().get(0).changes())
+                .isInstanceOf(PackedChanges.class)
+                .isEqualTo(changes);
         assertThat(pieces).hasSizeGreaterThan(3).allMatch(piece -> piece.length() < 1_100_000);
         assertThat(String.join("", pieces))
                 .startsWith("{\"position\":5,")
                 .endsWith("}]}\n")
                 .hasLineCount(1)
-                .satisfies(line -> assertThat(line.split("[\\[,]\\{\"account_id\":")).hasSize(1 + changes.size()));
+                .satisfies(line ->
+                        assertThat(line.split("[\\[,]\\{\"account_id\":")).hasSize(1 + changes.size()));
     }
 }

@@ -22,7 +22,8 @@ public final class AccountMatcher {
             int index = parts[0].equals(DESK_FIELD)
                     ? DESK_INDEX
                     : parts[0].matches("[0-9]{1,2}") ? Integer.parseInt(parts[0]) : INVALID_INDEX;
-            Set<String> values = valuesByIndex.computeIfAbsent(index, key -> new TreeSet<>(String.CASE_INSENSITIVE_ORDER));
+            Set<String> values =
+                    valuesByIndex.computeIfAbsent(index, key -> new TreeSet<>(String.CASE_INSENSITIVE_ORDER));
             if (index != INVALID_INDEX && parts.length == 2) {
                 values.add(parts[1]);
             }
@@ -31,7 +32,8 @@ public final class AccountMatcher {
 
     public boolean matchesAccount(Account account, Attributes attributes) {
         for (Map.Entry<Integer, Set<String>> field : valuesByIndex.entrySet()) {
-            if (!field.getValue().contains(field.getKey() == DESK_INDEX ? account.desk() : attributes.getValue(field.getKey()))) {
+            if (!field.getValue()
+                    .contains(field.getKey() == DESK_INDEX ? account.desk() : attributes.getValue(field.getKey()))) {
                 return false;
             }
         }

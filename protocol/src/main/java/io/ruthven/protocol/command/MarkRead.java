@@ -29,7 +29,8 @@ public record MarkRead(long readId, Selection selection) implements Command {
     @Override
     public CommandType getType() {
         // A gateway may log a lookup, but must not learn attributes.
-        return selection instanceof Selection.Accounts accounts && accounts.scope() != Selection.Accounts.Scope.MATCHING_TERMS
+        return selection instanceof Selection.Accounts accounts
+                        && accounts.scope() != Selection.Accounts.Scope.MATCHING_TERMS
                 ? CommandType.MARK_LOOKUP
                 : CommandType.MARK_READ;
     }

@@ -1,10 +1,10 @@
 package io.ruthven.rows.read;
 
-import io.ruthven.protocol.command.Attributes;
-import io.ruthven.protocol.command.AccountMatcher;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.AccountMatcher;
+import io.ruthven.protocol.command.Attributes;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.Selection;
 import io.ruthven.protocol.command.Selection.Accounts.Scope;

@@ -156,13 +156,16 @@ public final class HistoryService {
 
     /** Runs on the sequencer. Unless {@code accounts} is null, it selects account IDs on another thread. */
     public CompletableFuture<byte[]> scanChanges(
-            Query.Changes query, @Nullable IntPredicate accounts, long endPosition, StateMachine state, FillHistory history) {
+            Query.Changes query,
+            @Nullable IntPredicate accounts,
+            long endPosition,
+            StateMachine state,
+            FillHistory history) {
         if (query.fromPosition() == endPosition + 1) {
             return createEmptyPage(query.fromPosition(), query.fromRecordIndex());
         }
         long lastPosition = Math.min(
-                Math.min(query.toPosition(), endPosition),
-                query.fromPosition() + PageBuilder.MAX_SCANNED_RECORDS);
+                Math.min(query.toPosition(), endPosition), query.fromPosition() + PageBuilder.MAX_SCANNED_RECORDS);
         Query.History range = new Query.History(query.fromPosition(), lastPosition, query.filter());
         return startScan(
                 range.resumeAt(query.fromPosition(), query.fromRecordIndex()),

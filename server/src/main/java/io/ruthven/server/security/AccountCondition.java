@@ -1,24 +1,19 @@
 package io.ruthven.server.security;
 
-import java.util.ArrayList;
-import io.ruthven.rows.cut.AttributeTables;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.AccountMatcher;
 import io.ruthven.protocol.command.AttributeOwner;
 import io.ruthven.protocol.command.Attributes;
 import io.ruthven.protocol.command.InvalidCommandException;
 import io.ruthven.protocol.cut.AttributeName;
+import io.ruthven.rows.cut.AttributeTables;
 import io.ruthven.state.catalog.ReferenceCatalog;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.text.Normalizer;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;

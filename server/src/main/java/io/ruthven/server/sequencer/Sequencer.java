@@ -1,6 +1,5 @@
 package io.ruthven.server.sequencer;
 
-import io.ruthven.server.sequencer.query.LimitedRelay;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.RaftHost;
@@ -47,6 +46,7 @@ import io.ruthven.server.sequencer.health.ClockStatus;
 import io.ruthven.server.sequencer.health.ResourcePressure;
 import io.ruthven.server.sequencer.placement.ShardMonitor;
 import io.ruthven.server.sequencer.query.CutLookup;
+import io.ruthven.server.sequencer.query.LimitedRelay;
 import io.ruthven.server.sequencer.query.QueryService;
 import io.ruthven.server.sequencer.query.RowScanner;
 import io.ruthven.server.settings.ReplicaSettings;
@@ -169,7 +169,7 @@ public final class Sequencer {
                 queryWorkers,
                 new HistoryService(platform, environment.loop()),
                 new RowScanner(environment.replicaId(), cuts.getSections(), throttle, queryWorkers, clock),
- new LimitedRelay(platform, environment.config(), environment.loop()));
+                new LimitedRelay(platform, environment.config(), environment.loop()));
 
         control = new ControlService(
                 raft, applier, proposals.getResends(), internalCommands, store, environment.listener());

@@ -1,12 +1,10 @@
 package io.ruthven.server.staging;
 
+import io.ruthven.consensus.ReplicatedLog;
+import io.ruthven.protocol.command.CommitAction;
 import io.ruthven.protocol.command.PlanSummary;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
-import io.ruthven.consensus.ReplicatedLog;
-import io.ruthven.protocol.command.CommitAction;
-import io.ruthven.protocol.wire.ErrorCode;
-import io.ruthven.protocol.wire.Response.Failure;
 import io.ruthven.server.sequencer.apply.EntryPayload;
 import io.ruthven.server.watch.InstrumentScan;
 import io.ruthven.server.watch.WatchCoordinator;

@@ -1,11 +1,11 @@
 package io.ruthven.state.catalog;
 
-import io.ruthven.rows.collection.IdBitmap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.IdBlock;
+import io.ruthven.rows.collection.IdBitmap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

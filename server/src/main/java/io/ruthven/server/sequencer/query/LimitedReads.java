@@ -1,22 +1,22 @@
 package io.ruthven.server.sequencer.query;
 
-import java.util.concurrent.CompletableFuture;
-import io.ruthven.protocol.wire.RequestFailedException;
-import io.ruthven.protocol.wire.Watermark;
-import io.ruthven.protocol.slice.SliceMap;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.slice.SliceMap;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
+import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Responder;
 import io.ruthven.protocol.wire.Response;
+import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.server.history.HistoryService;
 import io.ruthven.server.security.AccountCondition;
 import io.ruthven.server.sequencer.apply.Applier;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.catalog.ReferenceCatalog;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -57,7 +57,8 @@ public record LimitedReads(Applier applier, HistoryService history, RowScanner s
             }
             channel.responder().respond(ReferenceQueries.createUndefinedAccount(positions.accountId()));
         } else if (query instanceof Query.Changes changes) {
-            channel.sendWhenComplete(history.scanChanges(changes, isPermitted, state.getPosition(), state, applier.getHistory()));
+            channel.sendWhenComplete(
+                    history.scanChanges(changes, isPermitted, state.getPosition(), state, applier.getHistory()));
         } else if (query instanceof Query.Lookup lookup) {
             Responder filtered = (response, onCopied) ->
                     channel.responder().respond(filterAccounts(response, isPermitted), onCopied);
@@ -81,21 +82,24 @@ public record LimitedReads(Applier applier, HistoryService history, RowScanner s
             answered = (changes.fromPosition() > applied.position()
                             ? CompletableFuture.<IntPredicate>completedFuture(accountId -> false)
                             : loader.get())
-                    .thenAcceptAsync(isPermitted -> sendChanges(changes, isPermitted, state, channel), relay.getSequencerLoop());
+                    .thenAcceptAsync(
+                            isPermitted -> sendChanges(changes, isPermitted, state, channel), relay.getSequencerLoop());
         } else if (query instanceof Query.Positions positions) {
             answered = loader.get()
                     .thenCompose(isPermitted -> isPermitted.test(positions.accountId())
                             ? relay.runQuery(query, applied)
-                            : CompletableFuture.completedFuture(ReferenceQueries.createUndefinedAccount(positions.accountId())))
+                            : CompletableFuture.completedFuture(
+                                    ReferenceQueries.createUndefinedAccount(positions.accountId())))
                     .thenAccept(channel.responder()::respond);
         } else if (query instanceof Query.Lookup) {
             answered = loader.get()
                     .thenCombine(relay.runQuery(query, applied), (isPermitted, all) -> filterAccounts(all, isPermitted))
                     .thenAccept(channel.responder()::respond);
         } else {
-            answered = relay.listAccounts(condition, reference, applied).thenAccept(list -> new ListAnswer<>(
-                            list.accounts()::size, list.accounts()::stream, Account::encode)
-                    .send(new AnswerChannel(list.watermark(), channel.responder(), channel.workers())));
+            answered = relay.listAccounts(condition, reference, applied)
+                    .thenAccept(
+                            list -> new ListAnswer<>(list.accounts()::size, list.accounts()::stream, Account::encode)
+                                    .send(new AnswerChannel(list.watermark(), channel.responder(), channel.workers())));
         }
         var unused = answered.exceptionally(error -> {
             channel.responder().respond(RequestFailedException.fromCause(error).toFailure());

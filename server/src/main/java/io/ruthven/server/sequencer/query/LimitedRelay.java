@@ -1,33 +1,33 @@
 package io.ruthven.server.sequencer.query;
 
-import io.ruthven.protocol.wire.Watermark;
-import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.client.ClientSettings;
-import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.PositionReads;
-import io.ruthven.client.read.ReadStream;
+import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
-import io.ruthven.runtime.Platform;
-import io.ruthven.runtime.EventLoop;
-import io.ruthven.server.security.AccountCondition;
-import io.ruthven.state.catalog.ReferenceCatalog;
-import io.ruthven.rows.collection.IdBitmap;
-import io.ruthven.protocol.wire.ErrorCode;
-import io.ruthven.protocol.wire.Query;
-import io.ruthven.protocol.wire.Response;
+import io.ruthven.client.read.ReadStream;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Selection;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Query;
+import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.protocol.wire.Response;
+import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.rows.collection.IdBitmap;
+import io.ruthven.runtime.EventLoop;
+import io.ruthven.runtime.Platform;
+import io.ruthven.server.security.AccountCondition;
+import io.ruthven.state.catalog.ReferenceCatalog;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.LinkedHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads from shard servers for {@link LimitedReads}, with this replica's credential, so its results are unfiltered unless they
@@ -62,7 +62,8 @@ public final class LimitedRelay {
     }
 
     /** Yields the accounts that satisfy {@code condition} at or after {@code applied}, the position of {@code reference}. */
-    CompletableFuture<IntPredicate> loadPermittedIds(AccountCondition condition, ReferenceCatalog reference, Watermark applied) {
+    CompletableFuture<IntPredicate> loadPermittedIds(
+            AccountCondition condition, ReferenceCatalog reference, Watermark applied) {
         PermittedIds cached = idsByCondition.remove(condition);
         if (cached == null
                 || !cached.valuesVersion.equals(reference.getAccountValuesVersion())
@@ -80,7 +81,8 @@ public final class LimitedRelay {
         return cached.ids;
     }
 
-    CompletableFuture<AccountList> listAccounts(AccountCondition condition, ReferenceCatalog reference, Watermark applied) {
+    CompletableFuture<AccountList> listAccounts(
+            AccountCondition condition, ReferenceCatalog reference, Watermark applied) {
         List<Account> accounts = new ArrayList<>();
         return scanAccounts(condition, reference, applied, account -> {
                     if (accounts.size() == MAX_LISTED_ACCOUNT_COUNT) {
@@ -102,16 +104,19 @@ public final class LimitedRelay {
     /** Yields the position of the scan. */
     private CompletableFuture<Watermark> scanAccounts(
             AccountCondition condition, ReferenceCatalog reference, Watermark applied, Consumer<Account> consumer) {
-        Selection.Accounts selection =
-                new Selection.Accounts(condition.resolveTerms(reference.getAttributes()), Selection.Accounts.Scope.MATCHING_TERMS);
-        return startCall(applied, reads -> reads.openAccounts(selection).thenCompose(stream -> {
-            CompletableFuture<Watermark> result = new CompletableFuture<>();
-            readBatches(stream, consumer, result);
-            return result.whenComplete((watermark, error) -> stream.close());
-        }));
+        Selection.Accounts selection = new Selection.Accounts(
+                condition.resolveTerms(reference.getAttributes()), Selection.Accounts.Scope.MATCHING_TERMS);
+        return startCall(
+                applied,
+                reads -> reads.openAccounts(selection).thenCompose(stream -> {
+                    CompletableFuture<Watermark> result = new CompletableFuture<>();
+                    readBatches(stream, consumer, result);
+                    return result.whenComplete((watermark, error) -> stream.close());
+                }));
     }
 
-    private static void readBatches(ReadStream<Account> stream, Consumer<Account> consumer, CompletableFuture<Watermark> result) {
+    private static void readBatches(
+            ReadStream<Account> stream, Consumer<Account> consumer, CompletableFuture<Watermark> result) {
         var unused = stream.readBatch()
                 .thenAccept(batch -> {
                     batch.forEach(consumer);
@@ -127,7 +132,8 @@ public final class LimitedRelay {
                 });
     }
 
-    private <T> CompletableFuture<T> startCall(Watermark applied, Function<PositionReads, CompletableFuture<T>> operation) {
+    private <T> CompletableFuture<T> startCall(
+            Watermark applied, Function<PositionReads, CompletableFuture<T>> operation) {
         return SharedClients.startCall(openClient(), applied, current -> operation.apply(current.getPositionReads()));
     }
 

@@ -79,7 +79,12 @@ public final class QueryService {
     private int inlineRowBudget = INLINE_ROWS_PER_POLL;
 
     public QueryService(
-            Applier applier, ReadBarriers barriers, Executor workers, HistoryService history, RowScanner scanner, LimitedRelay relay) {
+            Applier applier,
+            ReadBarriers barriers,
+            Executor workers,
+            HistoryService history,
+            RowScanner scanner,
+            LimitedRelay relay) {
         limitedReads = new LimitedReads(applier, history, scanner, relay);
         this.scanner = scanner;
         this.applier = applier;

@@ -1,9 +1,9 @@
 package io.ruthven.server.sequencer.query;
 
-import io.ruthven.protocol.wire.Watermark;
-import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.RequestFailedException;
+import io.ruthven.protocol.wire.Watermark;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
