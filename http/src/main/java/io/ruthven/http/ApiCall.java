@@ -1,6 +1,5 @@
 package io.ruthven.http;
 
-import io.ruthven.server.security.Role;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.read.ClusterReader;
 import io.ruthven.client.read.NamedRow;
@@ -22,6 +21,7 @@ import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.server.process.ReplicaProcess;
 import io.ruthven.server.security.Principal;
+import io.ruthven.server.security.Role;
 import io.ruthven.server.session.AccessRules;
 import java.io.BufferedOutputStream;
 import java.io.IOException;

@@ -1,15 +1,15 @@
 package io.ruthven.http;
 
-import io.ruthven.http.transport.Exchange;
-import java.io.UncheckedIOException;
-import java.io.OutputStream;
 import io.ruthven.client.HistoryToken;
 import io.ruthven.client.changes.ChangeBatch;
 import io.ruthven.client.changes.ChangeCursor;
 import io.ruthven.client.changes.ChangeSubscription;
+import io.ruthven.http.transport.Exchange;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Watermark;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 
 /** Answers a long poll with the next batch of the change stream, as JSON lines. */

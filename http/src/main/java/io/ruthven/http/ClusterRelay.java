@@ -1,12 +1,11 @@
 package io.ruthven.http;
 
-import io.ruthven.server.sequencer.query.SharedClients;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.protocol.wire.ErrorCode;
-import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Watermark;
+import io.ruthven.server.sequencer.query.SharedClients;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;

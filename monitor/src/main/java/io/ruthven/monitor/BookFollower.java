@@ -1,10 +1,10 @@
 package io.ruthven.monitor;
 
-import io.ruthven.monitor.PhaseTimer.Phase;
 import io.ruthven.client.ReferenceDataLoader;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.Versioned;
 import io.ruthven.client.changes.ChangeEvent;
+import io.ruthven.monitor.PhaseTimer.Phase;
 import io.ruthven.monitor.book.Book;
 import io.ruthven.monitor.book.Field;
 import io.ruthven.monitor.book.Figures;
@@ -78,7 +78,12 @@ public final class BookFollower {
     private long nextMissingInputCheckNs = System.nanoTime();
 
     /** Loads a new cut. There are no limits until {@link #replaceLimits}. */
-    BookFollower(RuthvenClient client, @Nullable String requestedCurrency, BaselineSource baselines, EventLog events, PhaseTimer timer) {
+    BookFollower(
+            RuthvenClient client,
+            @Nullable String requestedCurrency,
+            BaselineSource baselines,
+            EventLog events,
+            PhaseTimer timer) {
         this.timer = timer;
         this.client = client;
         this.events = events;

@@ -1,8 +1,8 @@
 package io.ruthven.monitor;
 
-import io.ruthven.monitor.PhaseTimer.Phase;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.changes.ChangeEvent;
+import io.ruthven.monitor.PhaseTimer.Phase;
 import io.ruthven.monitor.book.GroupScan;
 import io.ruthven.monitor.limit.LimitReading;
 import io.ruthven.monitor.limit.LimitsFile;

@@ -37,6 +37,7 @@ public final class PhaseTimer {
 
     /** Thread-safe. */
     public synchronized double getSeconds(Phase selected) {
-        return (totalNsByPhase.getOrDefault(selected, 0L) + (selected == phase ? System.nanoTime() - startNs : 0)) / 1e9;
+        return (totalNsByPhase.getOrDefault(selected, 0L) + (selected == phase ? System.nanoTime() - startNs : 0))
+                / 1e9;
     }
 }

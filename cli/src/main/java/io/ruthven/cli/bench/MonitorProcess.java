@@ -1,8 +1,5 @@
 package io.ruthven.cli.bench;
 
-import java.util.stream.Collectors;
-import java.util.regex.Pattern;
-import java.util.Map;
 import io.ruthven.client.file.OutputFile;
 import io.ruthven.loadgen.run.Supervisor;
 import java.io.IOException;
@@ -14,8 +11,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.function.DoubleSupplier;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 

@@ -1,6 +1,5 @@
 package io.ruthven.cli.bench;
 
-import java.util.TreeMap;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.loadgen.cluster.Market;
 import io.ruthven.loadgen.measure.CpuMeter;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.DoubleSupplier;
 import java.util.stream.Collectors;
@@ -126,7 +126,8 @@ final class MonitorScenario {
     private static BenchmarkResults describePhases(Map<String, Double> startSeconds, Map<String, Double> endSeconds) {
         Map<String, Double> seconds = new TreeMap<>(endSeconds);
         startSeconds.forEach((phase, start) -> seconds.merge(phase, -start, Double::sum));
-        double totalSeconds = seconds.values().stream().mapToDouble(value -> value).sum();
+        double totalSeconds =
+                seconds.values().stream().mapToDouble(value -> value).sum();
         BenchmarkResults percentages = new BenchmarkResults();
         seconds.forEach((phase, value) -> percentages.put(phase, 100 * value / totalSeconds));
         return percentages;

@@ -1,7 +1,5 @@
 package io.ruthven.cli.cluster;
 
-import tools.jackson.databind.json.JsonMapper;
-import java.util.Map;
 import io.ruthven.cli.framework.CommandFailedException;
 import io.ruthven.cli.framework.ConfigFileCommand;
 import io.ruthven.cli.framework.ExitStatus;
@@ -26,12 +24,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.json.JsonMapper;
 
 /** {@code ruthven takeover}. It edits the configuration last, so an interrupted run can be repeated. */
 @Command(
@@ -51,7 +51,8 @@ public final class TakeoverCommand extends ConfigFileCommand {
     protected ExitStatus runCommand() throws IOException {
         ClusterConfig config = ClusterConfig.load(configFile);
         if (config.getLearners().stream().noneMatch(learner -> learner.site().equals(site))
-                && config.getReplicaIds().stream().allMatch(id -> config.getSite(id).equals(site))) {
+                && config.getReplicaIds().stream()
+                        .allMatch(id -> config.getSite(id).equals(site))) {
             return repeatResult(config);
         }
         List<ReplicaAddress> voters = listSiteLearners(config);

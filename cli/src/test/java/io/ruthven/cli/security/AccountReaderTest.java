@@ -1,20 +1,5 @@
 package io.ruthven.cli.security;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.concurrent.CompletableFuture;
-import io.ruthven.protocol.command.Selection;
-import io.ruthven.protocol.wire.Request;
-import io.ruthven.protocol.command.Reason;
-import io.ruthven.protocol.command.MarkRead;
-import io.ruthven.client.config.ShardAddress;
-import io.ruthven.protocol.wire.ReadKey;
-import io.ruthven.protocol.cut.CutRoot;
-import io.ruthven.protocol.wire.ErrorCode;
-import io.ruthven.protocol.wire.Response;
-import io.ruthven.protocol.wire.Query;
-import io.ruthven.protocol.wire.ReadBarrier;
-import io.ruthven.protocol.wire.Watermark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.cli.local.LocalClusterSettings;
@@ -23,6 +8,7 @@ import io.ruthven.cli.testing.CommandResult;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
 import io.ruthven.client.config.ReplicaAddress;
+import io.ruthven.client.config.ShardAddress;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.AttributeOwner;
 import io.ruthven.protocol.command.Command;
@@ -31,11 +17,22 @@ import io.ruthven.protocol.command.Fill;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Group;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.MarkRead;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutInstrument;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Selection;
 import io.ruthven.protocol.command.SetAttributes;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.command.Transfer;
+import io.ruthven.protocol.cut.CutRoot;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.Query;
+import io.ruthven.protocol.wire.ReadBarrier;
+import io.ruthven.protocol.wire.ReadKey;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.Response;
+import io.ruthven.protocol.wire.Watermark;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.InetSocketAddress;
@@ -48,11 +45,13 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Every name and amount of an account that the credential may not see contains 777. */
@@ -143,7 +142,8 @@ class AccountReaderTest {
         applyCommand(new PutAccount(new Account(3, "third", "rates")));
         setEntity(3, "Société =\\ SA");
         long lastPosition = administrator.submit(createFill("f", 3, 42)).join().position();
-        assertThat(removeTimes(sendRequest("/v1/changes?after=0&until=" + lastPosition).body()))
+        assertThat(removeTimes(
+                        sendRequest("/v1/changes?after=0&until=" + lastPosition).body()))
                 .hasLineCount(2)
                 .contains("\"42\"")
                 .doesNotContain("777");
@@ -200,16 +200,22 @@ class AccountReaderTest {
     private static void assertForbidden(RuthvenClient limited, int serverId, Request request) {
         CompletableFuture<Response> response = new CompletableFuture<>();
         limited.getLoop()
-                .execute(() -> limited.getBulkConnector().connect(limited.getLoop(), serverId).send(request, response::complete));
+                .execute(() -> limited.getBulkConnector()
+                        .connect(limited.getLoop(), serverId)
+                        .send(request, response::complete));
         assertThat(response.join())
                 .as("%s to server %d", request, serverId)
                 .isInstanceOfSatisfying(
-                        Response.Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.FORBIDDEN));
+                        Response.Failure.class,
+                        failure ->
+                                assertThat(failure.code()).as(failure.message()).isEqualTo(ErrorCode.FORBIDDEN));
     }
 
     private void loadBook(int shardCount) throws IOException {
         LocalClusterSettings settings = LocalClusterSettings.DEFAULT.withReplicaCount(1);
-        cluster = ClusterFixture.start(directory, shardCount == 0 ? settings : settings.withShardCount(shardCount).withSliceCount(4));
+        cluster = ClusterFixture.start(
+                directory,
+                shardCount == 0 ? settings : settings.withShardCount(shardCount).withSliceCount(4));
         administrator = RuthvenClient.connect(cluster.getCluster().getConfigFile());
         applyCommand(new PutInstrument(new Instrument(1, "ACME", BigDecimal.ONE)));
         for (Account account : List.of(

@@ -1,6 +1,5 @@
 package io.ruthven.monitor.web;
 
-import io.ruthven.monitor.PhaseTimer.Phase;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
@@ -12,6 +11,7 @@ import io.ruthven.monitor.Monitor;
 import io.ruthven.monitor.Monitor.Answer;
 import io.ruthven.monitor.MonitorState;
 import io.ruthven.monitor.MonitorStatus;
+import io.ruthven.monitor.PhaseTimer.Phase;
 import io.ruthven.monitor.book.Figures;
 import io.ruthven.monitor.limit.Limit;
 import io.ruthven.monitor.limit.LimitReading;

@@ -123,7 +123,10 @@ public final class AccessRules {
 
     /** What loading marks needs. None of it has an account or a position. */
     private static boolean isMarketDataQuery(Query query) {
-        return isInstrumentQuery(query) || query instanceof Query.SliceMap || query == Query.Table.SPLITS || query == Query.Table.SUMMARY;
+        return isInstrumentQuery(query)
+                || query instanceof Query.SliceMap
+                || query == Query.Table.SPLITS
+                || query == Query.Table.SUMMARY;
     }
 
     /** An account reader's other reads are not allowed here, so no server or relay answers them without its condition. */

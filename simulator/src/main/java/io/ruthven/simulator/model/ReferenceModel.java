@@ -1,11 +1,11 @@
 package io.ruthven.simulator.model;
 
-import io.ruthven.protocol.command.CommitAction;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.AdvanceLogTime;
 import io.ruthven.protocol.command.Booking;
 import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CommitAction;
 import io.ruthven.protocol.command.CommitDatedMarks;
 import io.ruthven.protocol.command.CommitMarks;
 import io.ruthven.protocol.command.CreateCut;
