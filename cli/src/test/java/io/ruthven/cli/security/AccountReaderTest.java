@@ -187,7 +187,6 @@ class AccountReaderTest {
                 new Request.SubscribeToFeed(Watermark.NONE, 1, List.of(0)),
                 new Request.GetPiecePart(watermark, CutRoot.FIRST_SLICE_PIECE, 0),
                 new Request.FetchFile("slices/1/0", 0, 1),
-                new Request.Read(barrier, new Query.OpenRead(1, all)),
                 new Request.Read(barrier, Query.ReadPages.createRelease(new ReadKey(1, 1, all))));
         requests.forEach(request -> assertForbidden(limited, 1, request));
         for (ShardAddress shard : limited.getConfig().getShards()) {

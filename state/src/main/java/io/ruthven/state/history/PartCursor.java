@@ -1,5 +1,6 @@
 package io.ruthven.state.history;
 
+import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.state.history.StagedRuns.Boundary;
 import java.util.Iterator;
@@ -44,12 +45,12 @@ public final class PartCursor implements HistoryCursor {
     private boolean addPiece(HistoryRecord piece) {
         int skippedBytes = part.getLength() == 0 ? 0 : HEADER_BYTES;
         part.writeRaw(piece.getBuffer(), piece.getValueOffset() + skippedBytes, piece.getValueLength() - skippedBytes);
-        byte boundary = piece.getBuffer()[piece.getValueOffset() + HEADER_BYTES - 1];
-        part.getArray()[HEADER_BYTES - 1] = boundary;
-        if (boundary == Boundary.COMMIT.ordinal()) {
+        part.getArray()[HEADER_BYTES - 1] = piece.getBuffer()[piece.getValueOffset() + HEADER_BYTES - 1];
+        Boundary boundary = new ByteReader(part.getArray(), HEADER_BYTES - 1, 1).readEnum(Boundary.values());
+        if (boundary == Boundary.COMMIT) {
             commitPosition = piece.getPosition();
         }
-        return boundary != Boundary.NONE.ordinal();
+        return boundary != Boundary.NONE;
     }
 
     private @Nullable HistoryRecord readStored() {
