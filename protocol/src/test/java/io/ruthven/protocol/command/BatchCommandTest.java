@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The expected bytes follow docs/bulk-load.md and docs/sharding-formats.md. */
+/** The expected bytes follow docs/wire-protocol.md and docs/sharding-formats.md. */
 class BatchCommandTest {
     private static final HexFormat HEX = HexFormat.of();
 
