@@ -25,6 +25,7 @@ Start with [consensus-core](design/consensus-core.md), [apply-pipeline](design/a
 | [forwarding](design/forwarding.md) | Followers forward commands, on a route that is fixed for each attempt |
 | [log-time](design/log-time.md) | Log time follows the leader's clock only while a majority agrees with it |
 | [version-gate](design/version-gate.md) | The leader activates a version, as a Genesis, once every voter reports support |
+| [named-features](design/named-features.md) | Rules test a named feature instead of a version number |
 | [name-lookups](design/name-lookups.md) | Each host name resolves on its own thread, so a dead peer blocks no handshake |
 | [restart](design/restart.md) | A voter votes once its JOIN is committed, before it has replayed |
 | [restart-time](design/restart-time.md) | Checkpoints come every 2 million commands, to shorten the replay |
