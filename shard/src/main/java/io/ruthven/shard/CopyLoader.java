@@ -22,7 +22,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Creates copies from the server's own files, else from a peer's, else empty at position 0. Runs on the client's loop. */
+/** Creates copies from the server's own files, else from a peer's, else from the origin of the slices. Runs on the client's loop. */
 final class CopyLoader {
     /** The loaded copies, and the lowest of their positions. */
     record Batch(List<Copy> copies, Watermark start) {}
@@ -32,18 +32,20 @@ final class CopyLoader {
 
     private static final int MAX_PREFERRED_ATTEMPT_COUNT = 5;
 
-    /** A confirmed file, or the empty slice at position 0. */
+    /** A confirmed file, or the {@link SliceStatus.Origin}. */
     private record Base(Watermark watermark, @Nullable SliceFile file) {}
 
     private final ClusterLink link;
     private final SliceFiles files;
+private final OriginLoader origin;
     private final SliceCopies threads;
     private final Map<Integer, Integer> attemptCounts = new HashMap<>();
 
     /** By slice, a retained checkpoint whose file no server has. */
     private final Map<Integer, Long> rebuiltPositions = new HashMap<>();
 
-    CopyLoader(ClusterLink link, SliceFiles files, SliceCopies threads) {
+    CopyLoader(ClusterLink link, SliceFiles files, OriginLoader origin, SliceCopies threads) {
+this.origin = origin;
         this.link = link;
         this.files = files;
         this.threads = threads;
@@ -84,24 +86,34 @@ final class CopyLoader {
             List<Integer> slices, IntFunction<List<Base>> bases, boolean mayDownload, Consumer<Batch> onLoaded) {
         List<Copy> copies = new ArrayList<>();
         List<Watermark> starts = new ArrayList<>(List.of(link.getStatus().watermark()));
-        AtomicInteger remainingCount = new AtomicInteger(slices.size() + 1);
-        Runnable onDone = () -> {
-            if (remainingCount.decrementAndGet() == 0) {
-                onLoaded.accept(
-                        new Batch(copies, Collections.min(starts, Comparator.comparingLong(Watermark::position))));
-            }
-        };
+        List<Integer> originSlices = new ArrayList<>();
+AtomicInteger remainingCount = new AtomicInteger(slices.size() + 1);
+Runnable onDone = () -> {
+if (remainingCount.decrementAndGet() == 0) {
+origin.loadCopies(originSlices, mayDownload, originCopies -> {
+copies.addAll(originCopies);
+if (!originCopies.isEmpty()) {
+starts.add(link.getStatus().origin().watermark());
+}
+onLoaded.accept(new Batch(copies, Collections.min(starts, Comparator.comparingLong(Watermark::position))));
+});
+}
+};
         for (int slice : slices) {
             tryBases(slice, new ArrayDeque<>(bases.apply(slice)), mayDownload, onDone, (copy, start) -> {
-                copies.add(copy);
-                starts.add(start);
-                onDone.run();
-            });
+if (copy == null) {
+originSlices.add(slice);
+} else {
+copies.add(copy);
+starts.add(start);
+}
+onDone.run();
+});
         }
         link.getClient().getLoop().execute(onDone);
     }
 
-    /** Returns the confirmed files below {@code endPosition}, newest first, and then position 0 while the history is complete. */
+    /** Returns the confirmed files below {@code endPosition}, newest first, and then the origin while the history after it is complete. */
     private List<Base> listBases(int slice, long endPosition) {
         SliceStatus status = link.getStatus();
         List<Base> bases = new ArrayList<>();
@@ -109,7 +121,7 @@ final class CopyLoader {
                 .listBases(endPosition)
                 .forEach(checkpoint -> bases.add(new Base(checkpoint.watermark(), checkpoint.findFile(slice))));
         if (status.historyStart() == 0) {
-            bases.add(new Base(Watermark.NONE, null));
+            bases.add(new Base(status.origin().watermark(), null));
         }
         return bases;
     }
@@ -126,12 +138,13 @@ final class CopyLoader {
                 .toList();
     }
 
-    private void tryBases(
+    /** {@code onLoaded} gets no copy for the origin, which is loaded for all slices together. */
+private void tryBases(
             int slice,
             Queue<Base> bases,
             boolean mayDownload,
             Runnable onFailed,
-            BiConsumer<Copy, Watermark> onLoaded) {
+            BiConsumer<@Nullable Copy, Watermark> onLoaded) {
         Base base = bases.poll();
         if (base == null) {
             onFailed.run();
@@ -139,7 +152,7 @@ final class CopyLoader {
         }
         SliceFile expected = base.file;
         if (expected == null) {
-            onLoaded.accept(threads.createEmptyCopy(slice), base.watermark);
+            onLoaded.accept(null, base.watermark);
             return;
         }
         SliceFileName name = new SliceFileName(base.watermark, slice);

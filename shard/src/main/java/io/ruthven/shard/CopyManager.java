@@ -1,5 +1,6 @@
 package io.ruthven.shard;
 
+import io.ruthven.protocol.command.MigrationCommand;
 import io.ruthven.protocol.command.AssignCopy;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.DescribeCut;
@@ -80,14 +81,14 @@ final class CopyManager implements FeedApplier.Host, FileKeeper.Host {
     private long holdTimeoutNs;
     private boolean isJoinRequested;
 
-    CopyManager(FeedApplier.Context context, SliceFiles files, DivergedCopies diverged, Listener listener) {
+    CopyManager(FeedApplier.Context context, SliceFiles files, OriginLoader origin, DivergedCopies diverged, Listener listener) {
         this.context = context;
         this.files = files;
         this.diverged = diverged;
         this.listener = listener;
         link = context.link();
         loop = link.getClient().getLoop();
-        loader = new CopyLoader(link, files, context.threads());
+        loader = new CopyLoader(link, files, origin, context.threads());
         assignment = SliceAssignment.fromMap(
                 link.getStatus().map(), link.getRegistration().shardId());
     }
@@ -251,7 +252,7 @@ final class CopyManager implements FeedApplier.Host, FileKeeper.Host {
     }
 
     private static boolean changesStatus(Command command) {
-        return command instanceof DurabilityCommand
+        return command instanceof DurabilityCommand || command instanceof MigrationCommand
                 || command instanceof AssignCopy
                 || command instanceof DescribeCut
                 || command instanceof RegisterShard;

@@ -1,5 +1,6 @@
 package io.ruthven.shard;
 
+import io.ruthven.protocol.command.DropLocalRows;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.feed.FeedListener;
 import io.ruthven.client.feed.FeedSubscription;
@@ -170,7 +171,10 @@ final class FeedApplier implements FeedListener {
 
     @Override
     public boolean onPage(FeedPage page) {
-        boolean isCut = isCut(page);
+        if (page.event() != null && page.event().command() instanceof DropLocalRows) {
+context.link.recordDrop(page.position());
+}
+boolean isCut = isCut(page) && context.link.isShardedAt(page.position());
         long changeBytes =
                 page.sections().stream().mapToLong(FeedPage.Section::length).sum();
         waitingPages.add(new QueuedPage(

@@ -1,5 +1,9 @@
 package io.ruthven.shard;
 
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.ByteReader;
+import io.ruthven.protocol.wire.MigrationStatus;
+import io.ruthven.protocol.wire.Query;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ConfigException;
 import io.ruthven.protocol.command.Reason;
@@ -35,6 +39,7 @@ final class Registration {
 
     private static final Logger LOG = LoggerFactory.getLogger(Registration.class);
     private static final long RETRY_DELAY_NS = 100_000_000;
+private static final long MIGRATION_POLL_INTERVAL_NS = 250_000_000;
 
     private final RuthvenClient client;
     private final EventLoop loop;
@@ -43,6 +48,7 @@ final class Registration {
     private final Consumer<Outcome> onRegistered;
     private final List<SliceFileName> fileNames;
     private volatile @Nullable UUID clusterId;
+private boolean isAwaitingMigration;
 
     /** Blocks while it reads {@code directory}. It ignores the position in {@code identity}. */
     Registration(
@@ -68,18 +74,20 @@ final class Registration {
         return clusterId;
     }
 
-    void requestSliceMap() {
+    String describeWait() {
+return isAwaitingMigration ? "the start of a migration" : "its registration with the leader";
+}
+
+void requestSliceMap() {
         // A new task, because a future would swallow the exception that stops the server.
-        var unused = client.getSliceMap()
-                .whenComplete((map, failure) -> loop.execute(() -> {
+        var unused = client.query(new Query.Migration()).whenComplete((answer, failure) -> loop.execute(() -> {
                     if (failure == null) {
                         bindDirectory(
                                 new RegisterShard(
                                         identity.shardId(),
                                         identity.failureDomain(),
                                         identity.incarnation(),
-                                        map.position()),
-                                map.value());
+                                        answer.position()), MigrationStatus.decode(new ByteReader(answer.value())));
                     } else {
                         retryRequest(failure, this::requestSliceMap);
                     }
@@ -88,32 +96,40 @@ final class Registration {
 
     private void retryRequest(Throwable cause, Runnable request) {
         RequestFailedException failure = RequestFailedException.fromCause(cause);
-        if (!failure.getCode().isRetryable()) {
+        if (failure.getCode() == ErrorCode.FAILED_PRECONDITION) {
+throw new MigrationAbandonedException(identity.shardId());
+}
+if (!failure.getCode().isRetryable()) {
             throw failure;
         }
         LOG.warn("Waiting for the slice map: {}", failure.getMessage());
         loop.schedule(RETRY_DELAY_NS, request);
     }
 
-    private void bindDirectory(RegisterShard command, SliceMap map) {
+    private void bindDirectory(RegisterShard command, MigrationStatus migration) {
         UUID actualId = Objects.requireNonNull(client.getClusterId());
         if (clusterId != null && !clusterId.equals(actualId)) {
             throw new ConfigException("the data directory belongs to cluster " + clusterId
                     + ", but the configured replicas to cluster " + actualId);
         }
-        if (!map.isSharded()) {
-            throw new ConfigException("cluster " + actualId
-                    + " is not sharded: its first shard servers must be in the configuration before `bootstrap`");
-        }
+        if (migration.phase() == MigrationStatus.Phase.UNSHARDED) {
+if (!isAwaitingMigration) {
+LOG.info("Cluster {} is not sharded; waiting for `ruthven shard migrate`", actualId);
+}
+isAwaitingMigration = true;
+loop.schedule(MIGRATION_POLL_INTERVAL_NS, this::requestSliceMap);
+return;
+}
+isAwaitingMigration = false;
         if (clusterId != null) {
-            submitCommand(command, map);
+            submitCommand(command);
             return;
         }
         Executor fileWriter = client.getPlatform().startWorkerPool("identity-writer", 1);
         fileWriter.execute(() -> {
             new ShardIdentity(actualId, command.shardId()).writeFile(directory);
             clusterId = actualId;
-            loop.execute(() -> submitCommand(command, map));
+            loop.execute(() -> submitCommand(command));
         });
     }
 
@@ -133,7 +149,7 @@ final class Registration {
                 }));
     }
 
-    private void submitCommand(RegisterShard command, SliceMap map) {
+    private void submitCommand(RegisterShard command) {
         var unused = client.submit(command)
                 .thenAccept(result -> loop.execute(() -> {
                     if (result.isSuccess()) {
@@ -143,9 +159,9 @@ final class Registration {
                                 + " cannot move to failure domain " + command.failureDomain()
                                 + " while it has copies; run `ruthven shard drain` first");
                     } else if (result.status() == Status.UNKNOWN) {
-                        loop.schedule(RETRY_DELAY_NS, () -> submitCommand(command, map));
-                    } else if (result.reason() == Reason.STALE_INCARNATION) {
-                        // Another process has registered since the map was read, and it may be dead.
+                        loop.schedule(RETRY_DELAY_NS, () -> submitCommand(command));
+                    } else if (result.reason() == Reason.STALE_INCARNATION || result.reason() == Reason.NOT_SHARDED) {
+                        // Another process has registered since the map was read, and it may be dead; or the migration was abandoned.
                         loop.schedule(RETRY_DELAY_NS, this::requestSliceMap);
                     } else {
                         throw new IllegalStateException("the cluster refused the registration of shard server "

@@ -163,7 +163,7 @@ public final class ShardServer {
                 0,
                 applied.position(),
                 service == null ? 0 : service.getHeldPosition(),
-                service == null ? "its registration with the leader" : service.describeWait(),
+                service == null ? registration.describeWait() : service.describeWait(),
                 1,
                 null);
     }

@@ -1,5 +1,6 @@
 package io.ruthven.state;
 
+import io.ruthven.protocol.command.MigrationCommand;
 import io.ruthven.protocol.command.AdvanceLogTime;
 import io.ruthven.protocol.command.AssignCopy;
 import io.ruthven.protocol.command.BindIdRecipe;
@@ -65,6 +66,7 @@ final class AdminCommandHandler {
     private final MarksCatalog marks;
     private final EndOfDayRules endOfDayRules;
     private final ShardRules shardRules;
+private final MigrationRules migrationRules;
     private final int requiredReportCount;
 
     private record CutKind(String marksVersion, int formatVersion) {}
@@ -80,10 +82,15 @@ final class AdminCommandHandler {
         this.marks = catalogs.getMarks();
         this.endOfDayRules = new EndOfDayRules(state, this::createEndOfDayCut);
         this.shardRules = shardRules;
+this.migrationRules = new MigrationRules(state, this::addCheckpoint);
         this.requiredReportCount = requiredReportCount;
     }
 
-    /** Records forms that readers of release 0.2.0 decode: an update as its whole definition, a deletion without its flag. */
+    MigrationRules getMigrationRules() {
+return migrationRules;
+}
+
+/** Records forms that readers of release 0.2.0 decode: an update as its whole definition, a deletion without its flag. */
     Result applyAndRecord(Command command, String principal) {
         if (!RecordLimit.fitsRecord(command)) {
             return Result.ofRejected(Reason.MALFORMED);
@@ -165,8 +172,7 @@ final class AdminCommandHandler {
             case RESEND ->
                 applyAction(() -> catalogs.setSources(catalogs.getSources().withResend((Resend) command)));
             case START_SHARDING -> shardRules.startSharding((StartSharding) command);
-            case START_MIGRATION, DESCRIBE_LOCAL_ROWS, DROP_LOCAL_ROWS, ABANDON_MIGRATION ->
-                Result.ofRejected(Reason.UNSUPPORTED_VERSION);
+            case START_MIGRATION, DESCRIBE_LOCAL_ROWS, DROP_LOCAL_ROWS, ABANDON_MIGRATION -> migrationRules.applyCommand((MigrationCommand) command);
             case REGISTER_SHARD -> shardRules.registerShard((RegisterShard) command);
             case MARK_READ, MARK_LOOKUP -> markRead((MarkRead) command);
             case ASSIGN_COPY -> shardRules.assignCopy((AssignCopy) command);
@@ -240,6 +246,8 @@ final class AdminCommandHandler {
                     PRESSURE_REPORT,
                     DRAIN_SHARD -> {}
             case MARK_READ, MARK_LOOKUP -> {}
+// The checkpoint of a drop is retained, so no replay passes one.
+case START_MIGRATION, DESCRIBE_LOCAL_ROWS, DROP_LOCAL_ROWS, ABANDON_MIGRATION -> {}
             case RELEASE_CUT, SET_RETENTION, DELETE_HISTORY, CHECKPOINT, CHECKSUM_REPORT, DESCRIBE_CUT -> {}
             case WATCH_ROWS, ROW_VALUES, RELEASE_ROWS, RESUME_CLIENT, ROW_REPORT, STAGE_CHANGES, COMMIT_ACTION -> {}
             case DELETE_UNUSED_HISTORY,
@@ -360,11 +368,11 @@ final class AdminCommandHandler {
             return Result.ofRejected(Reason.HISTORY_DELETED);
         }
         boolean isFormat2 = request.prefersFormat2() && position >= log.getVersion4Position();
-        ShardCatalog shards = catalogs.findShards();
-        if (shards != null && position < shards.getStartPosition()) {
+        boolean isSharded = catalogs.isShardedAt(position);
+if (isSharded && position < Objects.requireNonNull(catalogs.findShards()).getStartPosition()) {
             return Result.ofRejected(Reason.UNSUPPORTED_WHEN_SHARDED);
         }
-        if (shards != null && !isFormat2 && cuts.findCut(position) == null) {
+        if (isSharded && !isFormat2 && cuts.findCut(position) == null) {
             return Result.ofRejected(Reason.CUT_FORMAT_2_REQUIRED);
         }
         CreateCut cut =
@@ -446,7 +454,7 @@ final class AdminCommandHandler {
     }
 
     private Result addReport(ChecksumReport report) {
-        if (isSharded() && report.subject() == ChecksumReport.Subject.CUT) {
+        if (catalogs.isShardedAt(report.position()) && report.subject() == ChecksumReport.Subject.CUT) {
             return Result.ofRejected(Reason.UNSUPPORTED_WHEN_SHARDED);
         }
         String confirmed = catalogs.findChecksum(report.subject(), report.position());

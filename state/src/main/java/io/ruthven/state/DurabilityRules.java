@@ -39,7 +39,7 @@ final class DurabilityRules {
 
     /** {@code addVoterCheckpoint} runs for an applied {@link CheckpointSlices}. */
     static Result applyCommand(Catalogs catalogs, DurabilityCommand command, Runnable addVoterCheckpoint) {
-        ShardCatalog shards = catalogs.findShards();
+        ShardCatalog shards = catalogs.findCopies();
         return shards == null
                 ? Result.ofRejected(Reason.NOT_SHARDED)
                 : new DurabilityRules(catalogs, shards).decideCommand(command, addVoterCheckpoint);
@@ -47,7 +47,7 @@ final class DurabilityRules {
 
     /** Lets the schedule of slice checkpoints count each row and account of an applied {@code command}. */
     static void countBulkChanges(Catalogs catalogs, Command command) {
-        ShardCatalog shards = catalogs.findShards();
+        ShardCatalog shards = catalogs.findCopies();
         if (shards != null && command instanceof OpeningBatch batch) {
             shards.getDurability().addBulkChanges(batch.rows().getRowCount());
         } else if (shards != null && command instanceof PutAccounts accounts) {

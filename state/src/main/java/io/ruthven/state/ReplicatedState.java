@@ -35,6 +35,7 @@ final class ReplicatedState {
         this.recorder = new HistoryRecorder(
                 history, catalogs.getLog(), () -> catalogs.getDigests().toArray());
         this.ledger = new Ledger(catalogs, history, recorder, positions, statistics);
+attachChangeDigests();
     }
 
     Catalogs getCatalogs() {
@@ -57,12 +58,14 @@ final class ReplicatedState {
         checkVersion(genesis);
         boolean isFirst = catalogs.getLog().getGenesis() == null;
         int previousVersion = catalogs.getLog().getVersion();
-        ShardCatalog shards = catalogs.findShards();
-        if (shards != null
-                && !genesis.clusterId()
+        ShardCatalog shards = catalogs.findCopies();
+if (shards != null && !genesis.clusterId()
                         .equals(Objects.requireNonNull(catalogs.getLog().getGenesis())
                                 .clusterId())) {
-            shards.clearServers();
+            // A restored cluster has the voters' rows of a migration, but not its shard servers.
+if (!abandonMigration()) {
+shards.clearServers();
+}
         }
         catalogs.getLog().setGenesis(genesis);
         if (isFirst) {
@@ -83,9 +86,27 @@ final class ReplicatedState {
     void startSharding(StartSharding start) {
         catalogs.startSharding(start);
         ledger = new Ledger(catalogs, history, recorder, positions, ledger.getSourceStatistics());
-    }
+attachChangeDigests();
+}
 
-    /** Returns the cut that the current command took. */
+void startMigration(StartSharding start) {
+catalogs.startMigration(start);
+attachChangeDigests();
+}
+
+/** Does {@link Catalogs#abandonMigration}. */
+boolean abandonMigration() {
+boolean isAbandoned = catalogs.abandonMigration();
+attachChangeDigests();
+return isAbandoned;
+}
+
+private void attachChangeDigests() {
+ShardCatalog shards = catalogs.findCopies();
+recorder.setChangeDigests(shards == null ? null : shards.getChangeDigests());
+}
+
+/** Returns the cut that the current command took. */
     CutSource createCutSource() {
         long position = catalogs.getLog().getPosition();
         CutInfo cut = catalogs.getCuts().findCut(position);

@@ -30,12 +30,12 @@ final class ShardRules {
         this.state = state;
         this.catalogs = state.getCatalogs();
         this.requiredReportCount = requiredReportCount;
-        attachChangeDigests();
+        
     }
 
     /** Without an instrument there has never been a row, so no row has to move. */
     Result startSharding(StartSharding start) {
-        ShardCatalog shards = catalogs.findShards();
+        ShardCatalog shards = catalogs.findCopies();
         if (shards != null) {
             return shards.getMap().getSliceCount() == start.sliceCount()
                     ? Result.ofDuplicate(getPosition())
@@ -49,7 +49,7 @@ final class ShardRules {
             return Result.ofRejected(Reason.CLUSTER_NOT_EMPTY);
         }
         state.startSharding(start);
-        attachChangeDigests();
+        
         return Result.ofApplied(getPosition());
     }
 
@@ -129,7 +129,7 @@ final class ShardRules {
     /** Returns null unless the cut at {@code position} is sharded, retained and unconfirmed. */
     @Nullable
     CutReports findReports(long position) {
-        ShardCatalog shards = catalogs.findShards();
+        ShardCatalog shards = catalogs.findCopies();
         return shards != null && catalogs.getCuts().isUnconfirmed(position) ? shards.findReports(position) : null;
     }
 
@@ -164,16 +164,11 @@ final class ShardRules {
     }
 
     private Result applyIfSharded(Function<ShardCatalog, Result> rule) {
-        ShardCatalog shards = catalogs.findShards();
+        ShardCatalog shards = catalogs.findCopies();
         return shards == null ? Result.ofRejected(Reason.NOT_SHARDED) : rule.apply(shards);
     }
 
-    private void attachChangeDigests() {
-        ShardCatalog shards = catalogs.findShards();
-        if (shards != null) {
-            state.getRecorder().setChangeDigests(shards.getChangeDigests());
-        }
-    }
+    
 
     private long getPosition() {
         return catalogs.getLog().getPosition();

@@ -145,7 +145,8 @@ public final class StateMachine {
      * Only for a state that starts a new cluster, under version 2 or later. A checkpoint must follow.
      */
     public void forceHistoryDeletion(long position, List<Long> releasedCuts, List<Long> lostSegments) {
-        lostSegments.forEach(catalogs.getCheckpoints()::removeSegment);
+        state.abandonMigration();
+lostSegments.forEach(catalogs.getCheckpoints()::removeSegment);
         releasedCuts.forEach(catalogs::releaseCut);
         catalogs.deleteHistory(position);
     }
@@ -339,12 +340,27 @@ public final class StateMachine {
         return catalogs.findShards() != null;
     }
 
-    /** Returns the live catalog, for reads by the owning thread, or null without shard servers. */
+    /** Returns the live catalog, for reads by the owning thread, or null while the voters hold the rows. */
     public @Nullable ShardCatalog findShardCatalog() {
         return catalogs.findShards();
     }
 
-    public SliceMap getSliceMap() {
+    /** Like {@link #findShardCatalog}, and includes the shard servers of a migration in progress. */
+public @Nullable ShardCatalog findCopyCatalog() {
+return catalogs.findCopies();
+}
+
+/** Does {@link Catalogs#isShardedAt}. */
+public boolean isShardedAt(long position) {
+return catalogs.isShardedAt(position);
+}
+
+/** Does {@link MigrationRules#selectOpeningEpochDay}. */
+public int selectOpeningEpochDay() {
+return adminCommands.getMigrationRules().selectOpeningEpochDay();
+}
+
+public SliceMap getSliceMap() {
         ShardCatalog shards = catalogs.findShards();
         return shards == null ? SliceMap.UNSHARDED : shards.getMap();
     }

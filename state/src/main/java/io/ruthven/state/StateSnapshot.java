@@ -1,5 +1,9 @@
 package io.ruthven.state;
 
+import io.ruthven.protocol.feed.ChangeSink;
+import io.ruthven.state.catalog.RowScales;
+import io.ruthven.state.catalog.ReferenceCatalog;
+import io.ruthven.rows.slice.CheckpointSplitter;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.GatherBuffer;
@@ -100,16 +104,29 @@ public final class StateSnapshot implements AutoCloseable {
         input.skipNBytes(new ByteReader(input.readNBytes(Integer.BYTES)).readInt());
     }
 
-    static ReplicatedState readState(
+    /** Reads the accounts and instruments from the start of a snapshot of voters with rows. */
+public static CheckpointSplitter readSplitter(InputStream input, int sliceCount) throws IOException {
+ReferenceCatalog reference = Catalogs.decode(readHeader(input)).getReference();
+return new CheckpointSplitter(sliceCount, reference.getAccounts(), reference.getAttributes(), instrumentId -> {
+RowScales scales = reference.getRowScales(instrumentId);
+return ChangeSink.packScales(scales.quantityScale(), scales.cashScale());
+});
+}
+
+private static ByteReader readHeader(InputStream input) throws IOException {
+int length = new ByteReader(input.readNBytes(Integer.BYTES)).readInt();
+ByteReader header = new ByteReader(input.readNBytes(Math.max(length, 0)));
+long version = header.readVarLong();
+if (version != FORMAT_VERSION) {
+throw new MalformedDataException("checkpoint format version " + version + " is not supported; expected " + FORMAT_VERSION);
+}
+return header;
+}
+
+static ReplicatedState readState(
             InputStream input, FillHistory history, PositionStore positions, Runnable onHistoryConfigured)
             throws IOException {
-        int length = new ByteReader(input.readNBytes(Integer.BYTES)).readInt();
-        ByteReader header = new ByteReader(input.readNBytes(Math.max(length, 0)));
-        long version = header.readVarLong();
-        if (version != FORMAT_VERSION) {
-            throw new MalformedDataException(
-                    "checkpoint format version " + version + " is not supported; expected " + FORMAT_VERSION);
-        }
+        ByteReader header = readHeader(input);
         Catalogs catalogs = Catalogs.decode(header);
         List<SourceStatistics> statistics = header.readList(SourceStatistics::decode);
         header.requireEnd();

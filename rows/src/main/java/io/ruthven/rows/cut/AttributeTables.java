@@ -77,7 +77,12 @@ public final class AttributeTables {
                 : new AttributeTables(names, accounts, entries);
     }
 
-    PackedMap<Entry> getEntries(AttributeOwner owner) {
+    /** Keeps the names of the accounts' attributes, but not their values. */
+public AttributeTables withoutAccounts() {
+return new AttributeTables(names, NO_ENTRIES, instruments);
+}
+
+PackedMap<Entry> getEntries(AttributeOwner owner) {
         return owner == AttributeOwner.ACCOUNT ? accounts : instruments;
     }
 

@@ -88,7 +88,7 @@ final class CutRequests {
 
     private CompletionStage<byte[]> awaitDescription(CutInfo info, int formatVersion) {
         checkFormat(info.position(), info.formatVersion(), formatVersion);
-        if (host.isSharded()) {
+        if (host.isShardedAt(info.position())) {
             return shardedRoots.awaitRoot(info.position()).thenApply(CutRoot::toChecksummedBytes);
         }
         return findPieces(info.position(), formatVersion)

@@ -1,5 +1,6 @@
 package io.ruthven.server.sequencer;
 
+import io.ruthven.server.sequencer.admission.MigrationSteps;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.RaftHost;
@@ -144,18 +145,19 @@ public final class Sequencer {
                 settings.cuts().maxEndOfDayPartCount(),
                 new StagingEnvironment(
                         platform, environment.loop(), settings.sequencer().maxInlineRowCount()));
-        internalCommands = new InternalCommandProposer(
+        Executor queryWorkers = platform.startWorkerPool("query", 2);
+internalCommands = new InternalCommandProposer(
                 raft,
                 environment.log(),
                 applier,
                 proposals,
                 settings.sequencer(),
                 environment.getShardTopology(),
-                new ShardMonitor(environment),
+                new ShardMonitor(environment), new MigrationSteps(environment, store, queryWorkers),
                 admission.getStager(),
                 platform);
         audit = new ChecksumAudit(raft, applier, environment.loop(), store::confirmCheckpoint);
-        Executor queryWorkers = platform.startWorkerPool("query", 2);
+        
         marksRestorer = new MarksRestorer(raft, applier, proposals, store, environment.loop());
         cuts = new CutService(
                 environment.replicaId(),

@@ -22,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One attempt at a {@link StagedPlan}, within one term and one state. It reads the rows, and then alternates between a
+ * One attempt at a {@link StagedPlan}, within one term, one state and one topology. It reads the rows, and then alternates between a
  * round on the worker and the logging of its parts, until a round is short enough to hold admission for the last.
  */
 final class PlanJob {
@@ -44,6 +44,7 @@ final class PlanJob {
     private final ReplicatedLog raft;
     private final StateMachine state;
     private final long term;
+private final boolean isSharded;
     private final StagedPlan plan;
     private final PartProposer parts;
     private final long startNs;
@@ -77,6 +78,7 @@ final class PlanJob {
         this.raft = raft;
         this.state = state;
         term = raft.getTerm();
+isSharded = state.isSharded();
         plan = state.createPlanFactory().createPlan(subject);
         plan.limitHeap(maxHeapBytes);
         parts = new PartProposer(raft, plan, environment.getPartBytes(), nowNs);
@@ -107,7 +109,7 @@ final class PlanJob {
     }
 
     boolean belongsTo(StateMachine currentState) {
-        return state.equals(currentState) && term == raft.getTerm();
+        return state.equals(currentState) && term == raft.getTerm() && isSharded == state.isSharded();
     }
 
     /** Returns the scan of the shard servers' rows while it is incomplete, and otherwise null. */

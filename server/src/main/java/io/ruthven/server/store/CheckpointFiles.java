@@ -84,7 +84,7 @@ record CheckpointFiles(DataDirectory directory, int requiredReportCount) {
         }
     }
 
-    private static CheckpointHeader readHeader(InputStream input) throws IOException {
+    static CheckpointHeader readHeader(InputStream input) throws IOException {
         int length = new ByteReader(input.readNBytes(Integer.BYTES)).readInt();
         return CheckpointHeader.decode(new ByteReader(input.readNBytes(Math.max(0, length))));
     }

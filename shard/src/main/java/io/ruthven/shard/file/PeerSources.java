@@ -12,8 +12,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The other shard servers as sources of files. */
-final class PeerSources {
+/** Other servers as sources of files. */
+public final class PeerSources {
     private final RuthvenClient client;
     private final Map<Integer, FileSource> sources = new HashMap<>();
 
@@ -23,12 +23,12 @@ final class PeerSources {
     private final AtomicLong failureCount = new AtomicLong();
     private int rotation;
 
-    PeerSources(RuthvenClient client) {
+    public PeerSources(RuthvenClient client) {
         this.client = client;
     }
 
     /** Puts the server last that failed last, so that a dead one costs one timeout and not one for each file. */
-    List<FileSource> listSources(List<Integer> shardIds) {
+    public List<FileSource> listSources(List<Integer> shardIds) {
         List<Integer> orderedIds = new ArrayList<>(shardIds);
         Collections.rotate(orderedIds, rotation++);
         Map<Integer, Long> ordinals = Map.copyOf(failureOrdinals);

@@ -1,5 +1,6 @@
 package io.ruthven.state.booking;
 
+import io.ruthven.state.catalog.ShardCatalog;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.BackOfficeBooking;
 import io.ruthven.protocol.command.BookedAction;
@@ -90,9 +91,7 @@ public final class Ledger {
         long hashSeed = genesis == null ? 0 : genesis.hashSeed();
         OverflowGuard book = new OverflowGuard(positions, catalogs, hashSeed);
         book.restoreTables(catalogs.getReference(), !catalogs.getLog().hasFeature(Feature.ROW_DIGESTS));
-        for (BookedAction<Split> split : catalogs.getReference().getActions().getAllSplits()) {
-            book.raiseBoundaryDate(split.action().instrumentId(), split.getEpochDay());
-        }
+        raiseSplitBoundaries(book, catalogs);
         PendingFilter pendingFilter = new PendingFilter(history);
         catalogs.getPending().getAll().stream()
                 .map(pending -> pending.amendment().originalId())
@@ -213,7 +212,18 @@ public final class Ledger {
         return new PlanFactory(context, actions);
     }
 
-    /** Derives the state that version 1 did not keep. Its rows count as changed on the latest date with a booking. */
+    /** Does {@link OverflowGuard#dropLocalRows}. */
+public void dropLocalRows(ShardCatalog shards, int minOpeningEpochDay) {
+context.book().dropLocalRows(shards, minOpeningEpochDay);
+raiseSplitBoundaries(context.book(), catalogs);
+}
+
+/** Does {@link OverflowGuard#getMaxOpeningEpochDay}. */
+public int getMaxOpeningEpochDay() {
+return context.book().getMaxOpeningEpochDay();
+}
+
+/** Derives the state that version 1 did not keep. Its rows count as changed on the latest date with a booking. */
     public void activateVersion2() {
         NavigableMap<Integer, Long> firstPositions = context.counters().getFirstPositions();
         context.positions().setLastTradeDates(firstPositions.isEmpty() ? 0 : firstPositions.lastKey());
@@ -374,7 +384,13 @@ public final class Ledger {
         return context;
     }
 
-    private Result applyAliasedGroup(Group group, AliasRules rules, String principal) {
+    private static void raiseSplitBoundaries(OverflowGuard book, Catalogs catalogs) {
+for (BookedAction<Split> split : catalogs.getReference().getActions().getAllSplits()) {
+book.raiseBoundaryDate(split.action().instrumentId(), split.getEpochDay());
+}
+}
+
+private Result applyAliasedGroup(Group group, AliasRules rules, String principal) {
         if (!catalogs.getLog().allowsAliases() || rules.contradictsRecipe(catalogs.getSources())) {
             context.recorder().recordCommand(group, Result.ofRejected(Reason.FORBIDDEN), principal);
             return Result.ofRejected(Reason.ID_RECIPE_DIFFERS);

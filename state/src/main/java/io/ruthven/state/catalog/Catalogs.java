@@ -103,8 +103,38 @@ public final class Catalogs {
 
     /** Returns null while the voters hold the rows. */
     public @Nullable ShardCatalog findShards() {
-        return shards;
-    }
+return shards == null || shards.getMigration().isInProgress() ? null : shards;
+}
+
+/** Like {@link #findShards}, and includes a migration, during which both the voters and the shard servers hold the rows. */
+public @Nullable ShardCatalog findCopies() {
+return shards;
+}
+
+/** Returns whether the cut at {@code position} is one of the shard servers. */
+public boolean isShardedAt(long position) {
+return shards != null && shards.isShardedAt(position);
+}
+
+/** A checkpoint must follow at the same position. */
+public void startMigration(StartSharding start) {
+shards = new ShardCatalog(start, log.getPosition());
+shards.setMigration(new Migration(log.getPosition(), null, Migration.NOT_DROPPED));
+reference.setMayHaveNumericName(false);
+}
+
+/** Requires a migration in progress. A checkpoint must follow at the same position. */
+public void finishMigration() {
+Objects.requireNonNull(shards).setMigration(shards.getMigration().withDropPosition(log.getPosition()));
+reference.discardAccounts();
+}
+
+/** Returns false, without an effect, unless a migration is in progress. */
+public boolean abandonMigration() {
+boolean isInProgress = shards != null && shards.getMigration().isInProgress();
+shards = isInProgress ? null : shards;
+return isInProgress;
+}
 
     public void startSharding(StartSharding start) {
         shards = new ShardCatalog(start, log.getPosition());
@@ -116,21 +146,22 @@ public final class Catalogs {
         return SliceDigests.capture(digests, Objects.requireNonNull(shards));
     }
 
-    /** Adds a cut at the current position. On a sharded cluster, an end-of-day cut is a slice checkpoint too. */
+    /** Adds a cut at the current position. With shard servers, an end-of-day cut is a slice checkpoint too. */
     public void addCut(CutInfo cut) {
         cuts.putCut(cut);
-        if (shards != null) {
-            awaitReports(shards, cut.position(), captureSliceDigests());
-            if (cut.endOfDay() != null) {
-                addSliceCheckpoint(SliceRetention.END_OF_DAY);
-            }
-        }
+        boolean isSharded = isShardedAt(cut.position());
+if (shards != null && isSharded) {
+awaitReports(shards, cut.position(), captureSliceDigests());
+}
+if (shards != null && cut.endOfDay() != null) {
+addSliceCheckpoint(isSharded ? SliceRetention.END_OF_DAY : SliceRetention.HISTORY);
+}
     }
 
     /** Does {@link CutCatalog#addPastCut}. */
     public boolean addPastCut(CutInfo cut) {
         boolean isRetained = cuts.addPastCut(cut, log.getVersion());
-        if (shards != null && cuts.isUnconfirmed(cut.position()) && shards.findReports(cut.position()) == null) {
+        if (shards != null && shards.isShardedAt(cut.position()) && cuts.isUnconfirmed(cut.position()) && shards.findReports(cut.position()) == null) {
             awaitReports(shards, cut.position(), null);
         }
         return isRetained;
@@ -232,7 +263,8 @@ public final class Catalogs {
     /** Releases the unpinned cuts before the base checkpoint of {@code position}. The next checkpoint frees their files. */
     public void deleteHistory(long position) {
         // Slice files replace the history only up to a retained slice checkpoint that is stable.
-        long endPosition = shards == null ? position : shards.getDurability().advanceHistoryStart(position);
+        // They never need the history before a migration.
+long endPosition = shards == null ? position : Math.max(Math.min(position, shards.getMigration().startPosition()), shards.getDurability().advanceHistoryStart(position));
         cuts.releaseCutsBefore(checkpoints.deleteHistory(endPosition));
     }
 
@@ -245,7 +277,7 @@ public final class Catalogs {
         }
         deleteHistory(findExpiredPosition());
         removeObsoleteReports();
-        checkpoints.addCheckpoint(log, maxEpochDay, cuts, closedDates, shards == null ? null : shards.getDurability());
+        checkpoints.addCheckpoint(log, maxEpochDay, cuts, closedDates, shards);
         int evictableCount = cuts.estimateEvictableCount() + marks.getRecentCount();
         if (evictableCount >= Math.min(MAX_EVICTION_COUNT, MIN_EVICTION_COUNT + stored.getRecordCount() / 4)
                 || cuts.hasManyClosedDates(closedDates)) {
@@ -345,7 +377,11 @@ public final class Catalogs {
             writer.writeBoolean(shards != null);
             if (shards != null) {
                 shards.encode(writer);
-                reference.encodeAccountSummary(writer);
+if (shards.getMigration().isInProgress()) {
+writer.writeBoolean(reference.mayHaveNumericName());
+} else {
+reference.encodeAccountSummary(writer);
+}
             }
         }
     }
@@ -376,8 +412,12 @@ public final class Catalogs {
         }
         if (log.hasFeature(Feature.SHARD_SERVERS) && reader.readBoolean()) {
             catalogs.shards = ShardCatalog.decode(reader);
-            catalogs.reference.discardAccounts();
-            catalogs.reference.decodeAccountSummary(reader);
+            if (catalogs.shards.getMigration().isInProgress()) {
+catalogs.reference.setMayHaveNumericName(reader.readBoolean());
+} else {
+catalogs.reference.discardAccounts();
+catalogs.reference.decodeAccountSummary(reader);
+}
         }
         catalogs.recentCountAtCheckpoint = catalogs.getRecentCount();
         if (!log.hasFeature(Feature.RETAINED_HISTORY)) {
@@ -394,19 +434,24 @@ public final class Catalogs {
 
     /** Does no I/O. */
     private boolean hasExpiredHistory() {
-        return shards == null
-                ? checkpoints.hasExpiredCheckpoint(closedDates.archivedPosition(), this::isExpired)
-                : findExpiredPosition() > 0;
+        return checkpoints.hasExpiredCheckpoint(getMaxUnslicedPosition(), this::isExpired) || findExpiredSlicePosition() > 0;
     }
 
     private long findExpiredPosition() {
         if (cuts.getRetentionSeconds() == 0) {
             return 0;
         }
-        return shards == null
-                ? checkpoints.findExpiredPosition(closedDates.archivedPosition(), this::isExpired)
-                : shards.getDurability().findExpiredPosition(closedDates.archivedPosition(), this::isExpired);
-    }
+        return Math.max(checkpoints.findExpiredPosition(getMaxUnslicedPosition(), this::isExpired), findExpiredSlicePosition());
+}
+
+private long findExpiredSlicePosition() {
+return shards == null ? 0 : shards.getDurability().findExpiredPosition(closedDates.archivedPosition(), this::isExpired);
+}
+
+/** Returns the position up to which the history may be deleted without a slice checkpoint. */
+private long getMaxUnslicedPosition() {
+return Math.min(closedDates.archivedPosition(), shards == null ? Long.MAX_VALUE : shards.getMigration().startPosition());
+}
 
     private boolean isExpired(long timeMicros) {
         return cuts.isExpired(timeMicros, log.getTimestampMicros());

@@ -137,15 +137,15 @@ public final class CheckpointCatalog {
         putEntry(new Entry(entry.startPosition(), position, entry.maxEpochDay(), checksum));
     }
 
-    /** {@code slices} is null without shard servers. */
+    /** {@code shards} is null without shard servers. */
     void addCheckpoint(
-            LogState log, int maxEpochDay, CutCatalog cuts, ClosedDates closedDates, @Nullable SliceDurability slices) {
+            LogState log, int maxEpochDay, CutCatalog cuts, ClosedDates closedDates, @Nullable ShardCatalog shards) {
         long previousPosition = getBaseCheckpoint(log.getPosition());
         // A replay cannot repeat the upgrade to version 3 either.
         boolean followsUpgrade = log.getVersion3Position() > log.getActivationPosition()
                 && previousPosition == log.getVersion3Position() + 1;
-        boolean canStartHistory = slices != null && slices.canStartHistory(previousPosition);
-        if (!followsUpgrade && !canStartHistory && isRedundant(previousPosition)) {
+        boolean isNeededBySlices = shards != null && shards.needsVoterCheckpoint(previousPosition);
+if (!followsUpgrade && !isNeededBySlices && isRedundant(previousPosition)) {
             checkpoints = checkpoints.remove(previousPosition);
         }
         for (Entry entry : entries.values()) {
@@ -161,7 +161,7 @@ public final class CheckpointCatalog {
         // Only the files in the file list may leave the voters' disks for the archive, and the rows need the unstable
         // history.
         long evictablePosition =
-                Math.min(closedDates.archivedPosition(), slices == null ? Long.MAX_VALUE : slices.getStablePosition());
+                Math.min(closedDates.archivedPosition(), shards == null ? Long.MAX_VALUE : shards.getDurability().getStablePosition());
         stored = stored.update(added.position(), evictFiles(evictablePosition), deletionPosition);
     }
 

@@ -19,7 +19,12 @@ public final class HighestKeys {
         keys[bucket] = Math.max(keys[bucket], RowKey.pack(accountId, instrumentId));
     }
 
-    /** Returns false if the row has never existed. */
+    /** Makes every row of the accounts up to {@code maxAccountId} count as one that may exist. */
+public void includeAccounts(int maxAccountId) {
+Arrays.setAll(keys, bucket -> Math.max(keys[bucket], RowKey.pack(maxAccountId, Integer.MAX_VALUE)));
+}
+
+/** Returns false if the row has never existed. */
     public boolean mayHaveRow(int accountId, int instrumentId) {
         return RowKey.pack(accountId, instrumentId) <= keys[Slices.getBucket(accountId)];
     }

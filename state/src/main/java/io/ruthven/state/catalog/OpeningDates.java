@@ -27,6 +27,10 @@ public final class OpeningDates {
     }
 
     private final int[] sliceEpochDays;
+
+/** The lowest bound of every instrument and account. Only a migration raises it. */
+private int minEpochDay;
+
     private PackedMap<Bound> instruments = createMap();
     /** Has only dates above those of their slices when they were added. */
     private PackedMap<Bound> accounts = createMap();
@@ -35,7 +39,17 @@ public final class OpeningDates {
         sliceEpochDays = new int[sliceCount];
     }
 
-    /** Returns the latest date of an opening position or a split, even a reversed one, for each instrument with one. */
+    public int getMinEpochDay() {
+return minEpochDay;
+}
+
+/** Requires that no bound has been raised. */
+public void setMinEpochDay(int epochDay) {
+minEpochDay = epochDay;
+Arrays.fill(sliceEpochDays, epochDay);
+}
+
+/** Returns the latest date of an opening position or a split, even a reversed one, for each instrument with one above {@link #getMinEpochDay}. */
     public List<Bound> getInstrumentBounds() {
         return instruments.values();
     }
@@ -76,19 +90,22 @@ public final class OpeningDates {
 
     void copyTo(OpeningDates target) {
         System.arraycopy(sliceEpochDays, 0, target.sliceEpochDays, 0, sliceEpochDays.length);
-        target.instruments = instruments;
+        target.minEpochDay = minEpochDay;
+target.instruments = instruments;
         target.accounts = accounts;
     }
 
     void encode(ByteWriter writer) {
         Arrays.stream(sliceEpochDays).forEach(writer::writeShort);
-        instruments.writeValues(writer);
+        writer.writeShort(minEpochDay);
+instruments.writeValues(writer);
         accounts.writeValues(writer);
     }
 
     void decode(ByteReader reader) {
         Arrays.setAll(sliceEpochDays, slice -> reader.readUnsignedShort());
-        instruments = instruments.readValues(reader, Bound::id);
+        minEpochDay = reader.readUnsignedShort();
+instruments = instruments.readValues(reader, Bound::id);
         accounts = accounts.readValues(reader, Bound::id);
     }
 

@@ -31,7 +31,7 @@ public final class ReferenceCatalog {
     private PackedMap<Instrument> instruments;
     private final IdBitmap accountIds;
 
-    /** Whether any account has ever had a name of digits. Only the checkpoint of a sharded cluster keeps it. */
+    /** Whether any account has ever had a name of digits. Only the checkpoint of a cluster with shard servers keeps it. */
     private boolean mayHaveNumericName;
 
     /** Null once shard servers hold the accounts, of which 50 million would take 2 GB here. */
@@ -146,7 +146,23 @@ public final class ReferenceCatalog {
         return mayHaveNumericName;
     }
 
-    /** Writes what the voters of a sharded cluster know of the accounts. */
+    /** A migration clears it at its start, and adds what the leader has found in the earlier accounts. */
+public void setMayHaveNumericName(boolean mayHaveNumericName) {
+this.mayHaveNumericName = mayHaveNumericName;
+}
+
+/** Returns 0 without an account. Requires that the voters hold the accounts. */
+public int getMaxAccountId() {
+List<Account> sorted = requireAccounts().values();
+return sorted.isEmpty() ? 0 : sorted.get(sorted.size() - 1).id();
+}
+
+/** Returns them in ascending order. */
+public int[] copyInstrumentIds() {
+return instruments.copyKeys();
+}
+
+/** Writes what the voters of a sharded cluster know of the accounts. */
     void encodeAccountSummary(ByteWriter writer) {
         accountIds.encode(writer);
         writer.writeBoolean(mayHaveNumericName);
@@ -187,8 +203,10 @@ public final class ReferenceCatalog {
 
     /** From now on, keeps only the IDs of accounts, which {@link #encode} does not write. */
     void discardAccounts() {
-        accounts = null;
-    }
+accounts = null;
+accountsVersion = new Object();
+attributes = attributes.withoutAccounts();
+}
 
     private PackedMap<Account> requireAccounts() {
         return Objects.requireNonNull(accounts, "the accounts are on shard servers");

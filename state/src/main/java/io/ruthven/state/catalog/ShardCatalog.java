@@ -1,5 +1,6 @@
 package io.ruthven.state.catalog;
 
+import io.ruthven.protocol.command.PressureReport;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.AssignCopy;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShardCatalog {
     private final long startPosition;
     private SliceMap map;
+private Migration migration = Migration.NONE;
     private SliceDurability durability;
     private final RowCatalog rows;
     private final HighestKeys highestKeys = new HighestKeys();
@@ -42,12 +44,51 @@ public final class ShardCatalog {
         this.rows = rows;
     }
 
-    /** Returns the position of StartSharding. */
+    /** Returns the position of StartSharding or StartMigration. */
     public long getStartPosition() {
         return startPosition;
     }
 
-    /** Forgets the servers of the cluster from whose backup this state was restored. */
+    public Migration getMigration() {
+return migration;
+}
+
+public void setMigration(Migration migration) {
+this.migration = migration;
+}
+
+/** Returns whether the rows of {@code position} are, or will be, on shard servers only. */
+public boolean isShardedAt(long position) {
+return position >= migration.dropPosition();
+}
+
+/** The first copies of a migration come from the checkpoint at its start, and a replay cannot repeat its drop. */
+boolean needsVoterCheckpoint(long position) {
+return durability.canStartHistory(position) || position == migration.startPosition() || position == migration.dropPosition();
+}
+
+public boolean hasCopies() {
+return !map.getShardIds(0).isEmpty();
+}
+
+/** Returns what DropLocalRows waits for, or an empty string. Requires a migration in progress. */
+public String describeDropWait() {
+if (migration.description() == null) {
+return "the voters' checkpoint at position " + startPosition;
+}
+if (!hasCopies()) {
+return "shard servers in the leader's configuration";
+}
+// The cuts after the drop are rebuilt from slice files, so one set of them must precede it and stay.
+if (durability.findRetainedPosition(durability.getStablePosition()) == 0) {
+return "three copies of every slice to store a slice checkpoint";
+}
+return durability.getPressures().isEmpty()
+? ""
+: "more heap or disk space on shard servers " + durability.getPressures().stream().map(PressureReport::shardId).toList();
+}
+
+/** Forgets the servers of the cluster from whose backup this state was restored. */
     public void clearServers() {
         map = new SliceMap(Collections.nCopies(map.getSliceCount(), List.of()));
         registrations = new PersistentMap<>();
@@ -149,6 +190,7 @@ public final class ShardCatalog {
         copy.changeDigests.copyFrom(changeDigests);
         copy.highestKeys.copyFrom(highestKeys);
         copy.durability = durability.copy();
+copy.migration = migration;
         copy.registrations = registrations;
         copy.unconfirmedCuts = unconfirmedCuts;
         copy.instrumentsWithRows = instrumentsWithRows.copy();
@@ -164,6 +206,7 @@ public final class ShardCatalog {
         writer.writeList(registrations.values(), RegisterShard::encodeBody);
         writer.writeList(unconfirmedCuts.values(), CutReports::encode);
         instrumentsWithRows.encode(writer);
+migration.encode(writer);
     }
 
     static ShardCatalog decode(ByteReader reader) {
@@ -177,6 +220,7 @@ public final class ShardCatalog {
                 .forEach(catalog::registerShard);
         reader.readList(CutReports::decode).forEach(catalog::putReports);
         catalog.instrumentsWithRows.decode(reader);
+catalog.migration = Migration.decode(reader);
         return catalog;
     }
 }

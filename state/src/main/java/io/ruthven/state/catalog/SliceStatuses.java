@@ -1,5 +1,7 @@
 package io.ruthven.state.catalog;
 
+import io.ruthven.protocol.command.DescribeLocalRows;
+import io.ruthven.protocol.wire.MigrationStatus.Phase;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.RegisterShard;
 import io.ruthven.protocol.wire.MigrationStatus;
@@ -33,7 +35,7 @@ public final class SliceStatuses {
                 durability.getStablePosition(),
                 durability.getHistoryStart(),
                 cuts.listUnconfirmedNewCuts().stream()
-                        .mapToLong(CutInfo::position)
+                        .mapToLong(CutInfo::position).filter(shards::isShardedAt)
                         .min()
                         .orElse(Long.MAX_VALUE),
                 durability.getDrainedIds(),
@@ -53,15 +55,29 @@ public final class SliceStatuses {
                                         .filter(slice -> !reports.isSliceConfirmed(slice))
                                         .toList()))
                         .filter(cut -> !cut.slices().isEmpty())
-                        .limit(MAX_PAST_CUT_COUNT)
-                        .toList());
-    }
+                        .limit(MAX_PAST_CUT_COUNT).toList(), describeOrigin(shards.getMigration(), log));
+}
+
+private static SliceStatus.Origin describeOrigin(Migration migration, LogState log) {
+DescribeLocalRows description = migration.description();
+return new SliceStatus.Origin(
+getWatermark(log, migration.startPosition()),
+description == null ? 0 : description.checkpointSize(),
+description == null ? 0 : description.checkpointChecksum(),
+migration.dropPosition());
+}
 
     public static MigrationStatus describeMigration(@Nullable ShardCatalog shards) {
-        return shards == null
-                ? MigrationStatus.UNSHARDED
-                : new MigrationStatus(
-                        MigrationStatus.Phase.SHARDED, 0, 0, shards.getMap().getSliceCount(), "");
+        if (shards == null) {
+return MigrationStatus.UNSHARDED;
+}
+Migration migration = shards.getMigration();
+int sliceCount = shards.getMap().getSliceCount();
+if (!migration.isInProgress()) {
+return new MigrationStatus(Phase.SHARDED, migration.startPosition(), migration.dropPosition(), sliceCount, "");
+}
+String waitReason = shards.describeDropWait();
+return new MigrationStatus(waitReason.isEmpty() ? Phase.READY : Phase.COPYING, migration.startPosition(), 0, sliceCount, waitReason);
     }
 
     public static RetainedSlices listRetainedSlices(ShardCatalog shards, LogState log) {

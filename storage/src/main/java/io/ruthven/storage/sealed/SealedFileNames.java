@@ -19,7 +19,10 @@ public final class SealedFileNames {
     /** Holds the slice checkpoints of a shard server. */
     public static final String SLICES = "slices";
 
-    /** Holds files that are still being written. Its contents are deleted at start-up. */
+    /** The name under which a shard server fetches the voters' checkpoint at the start of a migration. */
+public static final String MIGRATION_CHECKPOINT = SLICES + "/migration-checkpoint";
+
+/** Holds files that are still being written. Its contents are deleted at start-up. */
     public static final String SCRATCH = DataDirectory.SCRATCH;
 
     private static final int DIGIT_COUNT = 18;

@@ -37,6 +37,7 @@ public final class InternalCommandProposer {
     private final CheckpointSchedule schedule;
     private final SliceCheckpointSchedule sliceSchedule;
     private final ShardMonitor shardMonitor;
+private final MigrationSteps migration;
     private final ActionStager stager;
     private final ShardTopology topology;
     private final long overflowAllowance;
@@ -55,11 +56,11 @@ public final class InternalCommandProposer {
             Proposals proposals,
             SequencerSettings settings,
             ShardTopology topology,
-            ShardMonitor shardMonitor,
-            ActionStager stager,
+            ShardMonitor shardMonitor, MigrationSteps migration, ActionStager stager,
             Platform platform) {
         this.stager = stager;
         this.shardMonitor = shardMonitor;
+this.migration = migration;
         this.topology = topology;
         overflowAllowance = settings.overflowAllowance();
         this.raft = raft;
@@ -102,11 +103,11 @@ public final class InternalCommandProposer {
         if (!isEveryVoterKnown && applier.getState().getClusterId() == null) {
             return;
         }
-        ShardCatalog shards = applier.getState().findShardCatalog();
+        ShardCatalog shards = applier.getState().findCopyCatalog();
         CheckpointSlices sliceCheckpoint = shards == null
                 ? null
                 : sliceSchedule.pollCommand(
-                        shards.getDurability(), applier.getWatermark().position(), clock.getMonotonicNs());
+                        shards, applier.getWatermark().position(), clock.getMonotonicNs());
         boolean allowsCheckpoint = !stager.isPostponingCheckpoints();
         if (!applier.isReadyToLead() || commonVersion > applier.getState().getVersion()) {
             proposeGenesis(commonVersion);
@@ -124,7 +125,8 @@ public final class InternalCommandProposer {
                 && clock.getMonotonicNs() - nextResendNs >= 0) {
             proposeResends();
         } else {
-            List<Command> placement = shardMonitor.pollCommands(applier.getState(), raft.getTerm());
+            List<Command> steps = migration.pollCommands(applier.getState());
+List<Command> placement = steps.isEmpty() ? shardMonitor.pollCommands(applier.getState(), raft.getTerm()) : steps;
             if (!placement.isEmpty()) {
                 proposeCommands(placement.toArray(Command[]::new));
             }

@@ -1,5 +1,6 @@
 package io.ruthven.server.sequencer.admission;
 
+import io.ruthven.state.catalog.ShardCatalog;
 import io.ruthven.protocol.command.CheckpointSlices;
 import io.ruthven.state.catalog.SliceCheckpoint;
 import io.ruthven.state.catalog.SliceDurability;
@@ -39,8 +40,12 @@ final class SliceCheckpointSchedule {
 
     /** Returns the command if it is due at the applied {@code position}, and otherwise null. */
     @Nullable
-    CheckpointSlices pollCommand(SliceDurability durability, long position, long nowNs) {
-        observeState(durability, nowNs);
+    CheckpointSlices pollCommand(ShardCatalog shards, long position, long nowNs) {
+SliceDurability durability = shards.getDurability();
+observeState(durability, nowNs);
+if (shards.getMigration().isInProgress() && durability.findRetainedPosition(position) == 0) {
+return shards.hasCopies() ? new CheckpointSlices(true) : null;
+}
         boolean isLoading = nowNs - bulkLoadEndNs < 0;
         long changeCount = durability.countChanges(position);
         // During a bulk load the rows double between two checkpoints, so all of them write at most twice the load.

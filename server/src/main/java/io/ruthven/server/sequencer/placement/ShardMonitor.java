@@ -63,9 +63,9 @@ public final class ShardMonitor {
      * Silence counts in polls, so a pause of this process blames no server.
      */
     public List<Command> pollCommands(StateMachine state, long term) {
-        ShardCatalog shards = state.findShardCatalog();
+        ShardCatalog shards = state.findCopyCatalog();
         long nowNs = environment.platform().getClock().getMonotonicNs();
-        if (shards == null || (term == observedTerm && nowNs - nextPollNs < 0)) {
+        if (shards == null || (shards.getMigration().isInProgress() && !shards.hasCopies()) || (term == observedTerm && nowNs - nextPollNs < 0)) {
             return List.of();
         }
         nextPollNs = nowNs + pollIntervalNs;

@@ -46,8 +46,8 @@ public record CutLookup(
     }
 
     @Override
-    public boolean isSharded() {
-        return applier.isLoaded() && applier.getState().isSharded();
+    public boolean isShardedAt(long position) {
+return applier.isLoaded() && applier.getState().isShardedAt(position);
     }
 
     @Override

@@ -168,7 +168,7 @@ public final class QueryService {
             responder.fail(ErrorCode.UNAVAILABLE, "the new cluster has not logged its slice map yet");
         } else if (query instanceof Query.SliceStatus request) {
             StateMachine state = applier.getState();
-            ShardCatalog shards = state.findShardCatalog();
+            ShardCatalog shards = state.findCopyCatalog();
             if (shards == null) {
                 responder.fail(ErrorCode.FAILED_PRECONDITION, "the cluster has no shard servers");
             } else {
@@ -188,7 +188,7 @@ public final class QueryService {
                     (digest, output) -> output.writeLong(digest));
             responder.respond(CheckedAnswers.createAnswer(applier.getWatermark(), answer));
         } else if (query instanceof Query.Migration) {
-            createValueSender(SliceStatuses.describeMigration(applier.getState().findShardCatalog())::encode)
+            createValueSender(SliceStatuses.describeMigration(applier.getState().findCopyCatalog())::encode)
                     .accept(channel);
         } else if (query instanceof Query.SliceMap) {
             createValueSender(applier.getState().getSliceMap()::encode).accept(channel);

@@ -94,8 +94,8 @@ public final class HistoryRecorder {
         this.log = log;
     }
 
-    /** Makes every later record update {@code digests}. */
-    public void setChangeDigests(ChangeDigests digests) {
+    /** Makes every later record update {@code digests}, unless that is null. */
+public void setChangeDigests(@Nullable ChangeDigests digests) {
         changeDigests = digests;
     }
 

@@ -44,6 +44,10 @@ public final class InstrumentTable implements InstrumentView {
     private volatile Object generation = new Object();
     private int maxBoundaryEpochDay;
 
+/** The boundary of every instrument without a later one. */
+private int minBoundaryEpochDay;
+
+
     /** The other elements keep the remaining allowance out of the cache lines that other threads read. */
     private final long[] paddedAllowance = new long[2 * ALLOWANCE_INDEX];
 
@@ -89,7 +93,7 @@ public final class InstrumentTable implements InstrumentView {
     /** Records that an opening position or a split of the instrument has this date. Returns whether that is the latest. */
     boolean raiseBoundaryDate(int index, int epochDay) {
         long scales = getField(index, SCALES);
-        boolean isLatest = epochDay > scales >>> BOUNDARY_SHIFT;
+        boolean isLatest = epochDay > Math.max(minBoundaryEpochDay, scales >>> BOUNDARY_SHIFT);
         if (isLatest) {
             setField(index, SCALES, (long) epochDay << BOUNDARY_SHIFT | (int) scales);
             maxBoundaryEpochDay = Math.max(maxBoundaryEpochDay, epochDay);
@@ -100,8 +104,18 @@ public final class InstrumentTable implements InstrumentView {
     /** Returns false if no opening position or split of the instrument is dated after {@code epochDay}. */
     @Override
     public boolean mayPrecedeBoundary(int index, int epochDay) {
-        return epochDay < maxBoundaryEpochDay && epochDay < getField(index, SCALES) >>> BOUNDARY_SHIFT;
-    }
+        return epochDay < maxBoundaryEpochDay && (epochDay < minBoundaryEpochDay || epochDay < getField(index, SCALES) >>> BOUNDARY_SHIFT);
+}
+
+/** Gives every instrument, also a later one, the boundary {@code epochDay}. That starts a new generation. */
+void resetBoundaryDates(int epochDay) {
+for (int index = 0; index < ids.getIndexCount(); index++) {
+setField(index, SCALES, (int) getField(index, SCALES));
+}
+minBoundaryEpochDay = epochDay;
+maxBoundaryEpochDay = epochDay;
+generation = new Object();
+}
 
     @Override
     public InstrumentUnits getUnits(int index) {

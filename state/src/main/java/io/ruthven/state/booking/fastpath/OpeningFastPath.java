@@ -65,7 +65,7 @@ public final class OpeningFastPath {
         Result result = Result.ofApplied(context.getPosition());
         context.recorder().recordOpeningBatch(prepared.getBatch(), prepared.getScales(), result, principal);
         context.countEntry(prepared.getBatch(), false);
-        ShardCatalog shards = context.catalogs().findShards();
+        ShardCatalog shards = context.catalogs().findCopies();
         if (shards != null) {
             shards.getDurability().addBulkChanges(changes.size());
         }

@@ -1,0 +1,151 @@
+package io.ruthven.shard;
+
+import io.ruthven.server.store.StateStore;
+import io.ruthven.storage.sealed.SealedFile;
+import io.ruthven.rows.position.PagePool;
+import io.ruthven.rows.slice.Slice;
+import io.ruthven.state.StateSnapshot;
+import io.ruthven.rows.slice.CheckpointSplitter;
+import io.ruthven.storage.file.IoPacer;
+import io.ruthven.storage.sealed.SealedFileReceiver;
+import io.ruthven.server.store.FileDownload;
+import io.ruthven.storage.file.CorruptFileException;
+import java.io.InputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import io.ruthven.server.store.FileSource;
+import io.ruthven.storage.sealed.SealedFileNames;
+import io.ruthven.storage.sealed.SealedFileInfo;
+import io.ruthven.protocol.wire.SliceStatus;
+import io.ruthven.shard.SliceCopies.Copy;
+import java.util.function.Consumer;
+import java.util.Objects;
+import java.util.Map;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import io.ruthven.shard.file.PeerSources;
+import io.ruthven.server.store.StoreSettings;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.storage.file.DataDirectory;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+/**
+ * Creates copies at the {@link SliceStatus.Origin}: empty ones, or for a migrated cluster the parts of the voters'
+ * checkpoint, which it downloads and then deletes. Runs on the client's loop.
+ */
+final class OriginLoader {
+    private static final Logger LOG = LoggerFactory.getLogger(OriginLoader.class);
+    private static final String FILE_NAME = DataDirectory.SCRATCH + "/migration-checkpoint";
+
+    private final ClusterLink link;
+    private final RuthvenClient client;
+    private final DataDirectory directory;
+    private final StoreSettings settings;
+    private final SliceCopies threads;
+    private final PeerSources voters;
+    private @Nullable Executor worker;
+
+    OriginLoader(ClusterLink link, DataDirectory directory, StoreSettings settings, SliceCopies threads) {
+        this.link = link;
+        this.directory = directory;
+        this.settings = settings;
+        this.threads = threads;
+        client = link.getClient();
+        voters = new PeerSources(client);
+    }
+
+    /** {@code onLoaded} gets the copies that could be loaded. Only one call at a time may download. */
+    void loadCopies(List<Integer> slices, boolean mayDownload, Consumer<List<Copy>> onLoaded) {
+        SliceStatus.Origin origin = link.getStatus().origin();
+        if (origin.watermark().position() == 0) {
+            onLoaded.accept(slices.stream().map(threads::createEmptyCopy).toList());
+        } else if (slices.isEmpty() || !mayDownload || origin.checkpointSize() == 0) {
+            onLoaded.accept(List.of());
+        } else {
+            downloadCheckpoint(origin, slices, onLoaded);
+        }
+    }
+
+    private void downloadCheckpoint(SliceStatus.Origin origin, List<Integer> slices, Consumer<List<Copy>> onLoaded) {
+        if (worker == null) {
+            worker = client.getPlatform().startWorkerPool("migration", 1);
+        }
+        Executor executor = worker;
+        long position = origin.watermark().position();
+        SealedFileInfo file = new SealedFileInfo(
+                SealedFileNames.MIGRATION_CHECKPOINT, origin.checkpointSize(), origin.checkpointChecksum());
+        List<FileSource> sources = voters.listSources(client.getConfig().getReplicaIds());
+        LOG.info("Downloading the {} bytes of the voters' checkpoint {} for {} slices", file.size(), position, slices.size());
+        Consumer<String> onFailed = cause -> {
+            LOG.warn("Cannot load the voters' checkpoint {} now: {}", position, cause);
+            deleteFile(() -> onLoaded.accept(List.of()));
+        };
+        Executor steps = step -> executor.execute(() -> {
+            try {
+                step.run();
+            } catch (UncheckedIOException | CorruptFileException e) {
+                onFailed.accept(String.valueOf(e.getMessage()));
+            }
+        });
+        steps.execute(() -> new FileDownload(
+                        file,
+                        new SealedFileReceiver(directory, file, FILE_NAME + "-part", FILE_NAME, IoPacer.UNPACED),
+                        sources,
+                        settings.chunkBytes(),
+                        steps,
+                        isPublished -> {
+                            if (isPublished) {
+                                splitCheckpoint(position, slices, onLoaded);
+                            } else {
+                                onFailed.accept("no voter supplies it");
+                            }
+                        })
+                .requestChunks());
+    }
+
+    /** Runs on the worker. The accounts are decoded once, and each row thread then reads the rows of its slices. */
+    private void splitCheckpoint(long position, List<Integer> slices, Consumer<List<Copy>> onLoaded) {
+        CheckpointSplitter splitter = readSnapshot(input -> StateSnapshot.readSplitter(input, threads.getSliceCount()));
+        client.getLoop()
+                .execute(() -> threads.loadCopies(
+                        position,
+                        slices,
+                        (threadSlices, pool) -> loadSlices(splitter, threadSlices, pool),
+                        copies -> Objects.requireNonNull(worker).execute(() -> deleteFile(() -> onLoaded.accept(copies)))));
+    }
+
+    private Map<Integer, Slice> loadSlices(CheckpointSplitter splitter, List<Integer> slices, PagePool pool) {
+        try {
+            return readSnapshot(input -> {
+                StateSnapshot.skipToRows(input);
+                return splitter.loadSlices(input, slices, pool);
+            });
+        } catch (UncheckedIOException | CorruptFileException e) {
+            LOG.warn("Cannot read the rows of the voters' checkpoint: {}", e.getMessage());
+            return Map.of();
+        }
+    }
+
+    private interface SnapshotReader<T> {
+        T readSnapshot(InputStream input) throws IOException;
+    }
+
+    private <T> T readSnapshot(SnapshotReader<T> reader) {
+        try (SealedFile file = SealedFile.open(directory, FILE_NAME)) {
+            InputStream input = file.openStream(IoPacer.UNPACED);
+            StateStore.skipToSnapshot(input);
+            return reader.readSnapshot(input);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Runs on the worker, and then {@code onDeleted} on the loop. */
+    private void deleteFile(Runnable onDeleted) {
+        directory.listFiles(DataDirectory.SCRATCH).stream()
+                .filter(name -> name.startsWith(FILE_NAME))
+                .forEach(directory::deleteFile);
+        client.getLoop().execute(onDeleted);
+    }
+}
