@@ -480,7 +480,7 @@ class CutServiceTest {
         }
 
         @Override
-        public boolean isSharded() {
+        public boolean isShardedAt(long position) {
             return isSharded;
         }
 

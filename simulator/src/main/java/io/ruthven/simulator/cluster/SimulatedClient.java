@@ -257,7 +257,7 @@ public final class SimulatedClient {
                         throw new AssertionError("cut " + cut.getPosition() + " was requested after position "
                                 + minPosition + " was acknowledged");
                     }
-                    checker.checkCut(cluster.getModel().findCutPosition(requestId), slices, cut);
+                    checker.checkCut(cluster.getModel().findCutPosition(requestId), getExpectedSlices(slices, cut), cut);
                 });
     }
 
@@ -269,7 +269,16 @@ public final class SimulatedClient {
         return trackFetch(position, slices, getCutClient().getCut(position, slices));
     }
 
-    private SliceRange getAllSlices() {
+    /** A whole cut from before the end of a migration has one slice. */
+private SliceRange getExpectedSlices(SliceRange requested, Cut cut) {
+boolean isUnknown = cluster.hasMigration() && cluster.getFirstShardedPosition() == Long.MAX_VALUE;
+if (isUnknown && cut.hasAllSlices()) {
+return cut.getSlices();
+}
+return cut.getPosition() < cluster.getFirstShardedPosition() ? SliceRange.ofAll(1) : requested;
+}
+
+private SliceRange getAllSlices() {
         return SliceRange.ofAll(cluster.getTopology().sliceCount());
     }
 
@@ -278,7 +287,7 @@ public final class SimulatedClient {
         return trackCall(
                 call,
                 failure -> checker.checkFetchFailure(position, startPosition, failure),
-                cut -> checker.checkCut(position, slices, cut));
+                cut -> checker.checkCut(position, getExpectedSlices(slices, cut), cut));
     }
 
     public CompletableFuture<Optional<Versioned<List<CutInfo>>>> listCuts() {

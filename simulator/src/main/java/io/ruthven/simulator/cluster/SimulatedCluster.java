@@ -1,5 +1,6 @@
 package io.ruthven.simulator.cluster;
 
+import java.util.IdentityHashMap;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
@@ -67,7 +68,9 @@ public final class SimulatedCluster {
     private final List<LearnerAddress> learnerAddresses = new ArrayList<>();
     private final List<SimulatedReplica> learners = new ArrayList<>();
     private final VoterRoster roster = new VoterRoster(replicas, learners, addresses, learnerAddresses);
-    private final ShardTopology topology;
+    private final boolean isShardedFromStart;
+private ShardTopology topology;
+private long firstShardedPosition;
     private final List<SimulatedShardServer> shards = new ArrayList<>();
     private PrincipalRegistry principals = PrincipalRegistry.EMPTY.withToken(
             new Principal(CLIENT_PRINCIPAL, Role.ADMINISTRATOR), new Token(CLIENT_PRINCIPAL));
@@ -91,8 +94,9 @@ public final class SimulatedCluster {
             RaftSettings raftSettings,
             int checkpointCommandCount,
             ShardTopology topology) {
-        this.topology = topology;
-        this.scheduler = scheduler;
+        isShardedFromStart = !topology.shards().isEmpty();
+this.topology = topology;
+this.scheduler = scheduler;
         this.raftSettings = raftSettings;
         this.checkpointCommandCount = checkpointCommandCount;
         trace = new Trace(scheduler);
@@ -105,7 +109,31 @@ public final class SimulatedCluster {
             principals = principals.withToken(Principal.ofReplica(id), new Token(host));
         }
         addresses.keySet().forEach(id -> replicas.add(new SimulatedReplica(this, id)));
-        for (ShardAddress shard : topology.shards()) {
+        startShardServers();
+}
+
+/** Starts the servers of a migration. Every running process reloads its configuration. */
+public void addShardServers(ShardTopology added) {
+topology = added;
+firstShardedPosition = Long.MAX_VALUE;
+startShardServers();
+}
+
+public void recordDrop(long position) {
+firstShardedPosition = position;
+}
+
+/** Returns the position from which every cut is known to have the slices of {@link #getTopology}. */
+public long getFirstShardedPosition() {
+return firstShardedPosition;
+}
+
+boolean hasMigration() {
+return isSharded() && !isShardedFromStart;
+}
+
+private void startShardServers() {
+for (ShardAddress shard : topology.shards()) {
             Principal principal = Principal.ofShard(shard.getId());
             principals = principals.withToken(principal, new Token(principal.name()));
             shards.add(new SimulatedShardServer(this, shard));
@@ -229,7 +257,7 @@ public final class SimulatedCluster {
 
     /** Returns the lowest position that can have a past cut. StartSharding follows the genesis. */
     public long getFirstCutPosition() {
-        return isSharded() ? 2 : 1;
+        return isShardedFromStart ? 2 : 1;
     }
 
     /** Returns the voters. */
@@ -333,7 +361,8 @@ public final class SimulatedCluster {
     /** A principal's token is its name. */
     ClusterConfig createConfig(String principalName) {
         ClusterProperties properties = roster.createProperties(topology);
-        return ClusterConfig.of(() -> properties, new Token(principalName));
+        Map<ShardTopology, ClusterProperties> reloaded = new IdentityHashMap<>();
+return ClusterConfig.of(() -> reloaded.computeIfAbsent(topology, current -> VoterRoster.replaceTopology(properties, current)), new Token(principalName));
     }
 
     ReplicaSettings createSettings() {

@@ -39,6 +39,7 @@ public final class SimulatedShardServer {
     private ShardDisk oldDisk;
 
     private SimulatedProcess process;
+private boolean mayBeAbandoned;
 
     /** A second process with this ID, which started before {@link #process}. */
     private @Nullable SimulatedProcess predecessor;
@@ -90,7 +91,12 @@ public final class SimulatedShardServer {
         return feedInterceptor;
     }
 
-    public boolean hasTwoProcesses() {
+    /** While this is set, the server may stop because the log has forgotten its registration. */
+public void setMayBeAbandoned(boolean mayBeAbandoned) {
+this.mayBeAbandoned = mayBeAbandoned;
+}
+
+public boolean hasTwoProcesses() {
         return predecessor != null && predecessor.isRunning() && process.isRunning();
     }
 
@@ -194,10 +200,15 @@ public final class SimulatedShardServer {
                 name -> maxPublishedPositions.merge(name.slice(), name.position(), Math::max));
     }
 
-    /** A shard server may stop only because another running process has its ID. */
+    /** A shard server may stop only because another running process has its ID, or its migration was abandoned. */
     private void onFatalError(RuntimeException failure) {
         cluster.getTrace().printEvent(() -> getHost() + " halts: " + failure);
-        if (predecessor == null || !failure.getClass().getSimpleName().equals("SupersededException")) {
+        String type = failure.getClass().getSimpleName();
+boolean isSuperseded = type.equals("SupersededException");
+if (mayBeAbandoned && (isSuperseded || type.equals("MigrationAbandonedException"))) {
+return;
+}
+if (predecessor == null || !isSuperseded) {
             throw new AssertionError("a shard server crashed: " + failure, failure);
         }
         cluster.getTrace().countEvent(ShardCounter.SHARD_SUPERSEDED);

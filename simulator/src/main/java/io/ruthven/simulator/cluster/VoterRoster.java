@@ -107,7 +107,11 @@ public final class VoterRoster {
                 configuredVoters, List.copyOf(learnerAddresses), topology, false, null, "", "", Map.of());
     }
 
-    /** Returns the highest index that any replica has applied. */
+    static ClusterProperties replaceTopology(ClusterProperties properties, ShardTopology topology) {
+return new ClusterProperties(properties.replicas(), properties.learners(), topology, false, null, "", "", Map.of());
+}
+
+/** Returns the highest index that any replica has applied. */
     public long getCommittedIndex() {
         return committedIndex;
     }

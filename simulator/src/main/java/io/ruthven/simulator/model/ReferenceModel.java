@@ -1,5 +1,6 @@
 package io.ruthven.simulator.model;
 
+import io.ruthven.protocol.command.DropLocalRows;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.AdvanceLogTime;
 import io.ruthven.protocol.command.Booking;
@@ -308,7 +309,8 @@ public final class ReferenceModel {
             if (Feature.STATELESS_REJECTIONS.isActiveIn(genesis.stateMachineVersion())) {
                 bookingModel.ignoreAttempts();
             }
-        } else if (command instanceof StartSharding) {
+        } else if (command instanceof StartSharding || command instanceof DropLocalRows) {
+// The model does not know whether a drop applies, so any attempt permits deferrals.
             book.isSharded = true;
         } else if (command instanceof RestoreMarks fragment && fragment.isLast()) {
             marks.loadVersion(fragment.version());

@@ -103,7 +103,7 @@ public final class CommandGenerator {
     }
 
     /** Requires that state machine version 4 is active from the start. */
-    void enableOpeningBatches() {
+    public void enableOpeningBatches() {
         usesOpeningBatches = true;
     }
 
