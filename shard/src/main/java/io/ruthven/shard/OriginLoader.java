@@ -1,5 +1,6 @@
 package io.ruthven.shard;
 
+import io.ruthven.protocol.wire.Request;
 import io.ruthven.server.store.StateStore;
 import io.ruthven.storage.sealed.SealedFile;
 import io.ruthven.rows.position.PagePool;
@@ -44,7 +45,8 @@ final class OriginLoader {
     private final StoreSettings settings;
     private final SliceCopies threads;
     private final PeerSources voters;
-    private @Nullable Executor worker;
+    private final String sealedName;
+private @Nullable Executor worker;
 
     OriginLoader(ClusterLink link, DataDirectory directory, StoreSettings settings, SliceCopies threads) {
         this.link = link;
@@ -53,6 +55,7 @@ final class OriginLoader {
         this.threads = threads;
         client = link.getClient();
         voters = new PeerSources(client);
+sealedName = SealedFileNames.formatName(SealedFileNames.CHECKPOINTS, link.getStatus().origin().watermark().position());
     }
 
     /** {@code onLoaded} gets the copies that could be loaded. Only one call at a time may download. */
@@ -74,8 +77,8 @@ final class OriginLoader {
         Executor executor = worker;
         long position = origin.watermark().position();
         SealedFileInfo file = new SealedFileInfo(
-                SealedFileNames.MIGRATION_CHECKPOINT, origin.checkpointSize(), origin.checkpointChecksum());
-        List<FileSource> sources = voters.listSources(client.getConfig().getReplicaIds());
+                sealedName, origin.checkpointSize(), origin.checkpointChecksum());
+        List<FileSource> sources = voters.listSources(client.getConfig().getReplicaIds()).stream().map(OriginLoader::renameRequests).toList();
         LOG.info("Downloading the {} bytes of the voters' checkpoint {} for {} slices", file.size(), position, slices.size());
         Consumer<String> onFailed = cause -> {
             LOG.warn("Cannot load the voters' checkpoint {} now: {}", position, cause);
@@ -104,7 +107,15 @@ final class OriginLoader {
                 .requestChunks());
     }
 
-    /** Runs on the worker. The accounts are decoded once, and each row thread then reads the rows of its slices. */
+    /** A shard server may fetch no other checkpoint, so this one has a name of its own. */
+private static FileSource renameRequests(FileSource voter) {
+return request -> {
+Request.FetchFile fetch = (Request.FetchFile) request;
+return voter.sendRequest(new Request.FetchFile(SealedFileNames.MIGRATION_CHECKPOINT, fetch.offset(), fetch.length()));
+};
+}
+
+/** Runs on the worker. The accounts are decoded once, and each row thread then reads the rows of its slices. */
     private void splitCheckpoint(long position, List<Integer> slices, Consumer<List<Copy>> onLoaded) {
         CheckpointSplitter splitter = readSnapshot(input -> StateSnapshot.readSplitter(input, threads.getSliceCount()));
         client.getLoop()
@@ -132,7 +143,7 @@ final class OriginLoader {
     }
 
     private <T> T readSnapshot(SnapshotReader<T> reader) {
-        try (SealedFile file = SealedFile.open(directory, FILE_NAME)) {
+        try (SealedFile file = SealedFile.open(directory.openFile(FILE_NAME), sealedName)) {
             InputStream input = file.openStream(IoPacer.UNPACED);
             StateStore.skipToSnapshot(input);
             return reader.readSnapshot(input);

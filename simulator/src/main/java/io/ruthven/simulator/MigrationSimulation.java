@@ -59,10 +59,12 @@ public final class MigrationSimulation {
             cluster.getTrace().countEvent(MigrationCounter.DROP_DURING_FAULTS);
         }
         // A server that learns late of an abandoned migration stops, and its supervisor starts it again.
-        cluster.runUntil("the migration to finish", () -> {
+        workload.stop();
+cluster.runUntil("the migration to finish", () -> {
             cluster.getShards().forEach(SimulatedShardServer::start);
             return migration.isFinished();
         });
+workload.start(drawOperationInterval());
         runWithFaults(hasVoterFaults ? voterFaults : null, shardFaults, SHORT_PHASE);
         cluster.getShards().forEach(server -> {
             server.restart();

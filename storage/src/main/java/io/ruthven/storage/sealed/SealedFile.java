@@ -25,8 +25,8 @@ public final class SealedFile implements AutoCloseable {
         return open(directory.openFile(name), name);
     }
 
-    /** Takes ownership of {@code file}. */
-    static SealedFile open(DataFile file, String name) {
+    /** Takes ownership of {@code file}, which was sealed as {@code name}. */
+public static SealedFile open(DataFile file, String name) {
         try {
             long footerIndex = Math.max(0, file.getSize() / BLOCK_BYTES - 1);
             byte[] footer = new byte[BLOCK_BYTES];
