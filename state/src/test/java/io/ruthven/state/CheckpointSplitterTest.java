@@ -1,5 +1,6 @@
 package io.ruthven.state;
 
+import io.ruthven.protocol.command.MigrationCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.command.Account;
@@ -73,7 +74,7 @@ class CheckpointSplitterTest {
     private static void runSteps(StateFixture state, LongFunction<List<Command>> generator) {
         for (int step = 0; step < STEP_COUNT; step++) {
             generator.apply(state.machine.getPosition()).stream()
-                    .filter(command -> !(command instanceof StartSharding))
+                    .filter(command -> !(command instanceof StartSharding || command instanceof MigrationCommand))
                     .forEach(state::applyCommand);
         }
     }

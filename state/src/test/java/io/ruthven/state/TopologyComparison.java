@@ -1,5 +1,9 @@
 package io.ruthven.state;
 
+import io.ruthven.protocol.command.MigrationCommand;
+import io.ruthven.protocol.command.StartMigration;
+import io.ruthven.protocol.command.DropLocalRows;
+import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.ByteWriter;
@@ -42,7 +46,7 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One seed of {@link ShardedDifferentialTest}. It plays a leader that predicts no read, and lets other commands pass while
+ * One seed of {@link ShardedDifferentialTest} or {@link MigrationDifferentialTest}. It plays a leader that predicts no read, and lets other commands pass while
  * a watch is pending, so the buffers and the resident rows see every kind of change.
  *
  * <p>The unsharded machine gets each command when the sharded one decides it, and a command without an effect at every other
@@ -68,8 +72,8 @@ final class TopologyComparison {
     private final int seed;
     private final SplittableRandom random;
     private final Set<String> outcomes;
-    private final StateFixture unsharded = new StateFixture(StateMachine.VERSION, new AdvanceLogTime());
-    private final StateFixture unshardedWithPlans = new StateFixture(StateMachine.VERSION, new AdvanceLogTime());
+    private final StateFixture unsharded;
+    private final StateFixture unshardedWithPlans;
     private final ShardedFixture sharded;
     private final StateFixture restored;
     private final ByteWriter unappliedBatch = new ByteWriter();
@@ -79,15 +83,23 @@ final class TopologyComparison {
     private final PlanDriver plans;
     private final boolean stagesActions;
     private int lastClosedEpochDay;
+private Runnable checkpointListener = () -> {};
 
     /** {@code outcomes} receives each command type with what happened to it. */
     TopologyComparison(int seed, StartSharding start, boolean stagesActions, Set<String> outcomes) {
-        this.stagesActions = stagesActions;
+this(seed, () -> new StateFixture(StateMachine.VERSION, new AdvanceLogTime()), () -> new StateFixture(StateMachine.VERSION, start), start.sliceCount(), stagesActions, outcomes);
+}
+
+/** Both suppliers return machines at the same position. */
+TopologyComparison(int seed, Supplier<StateFixture> unshardedStates, Supplier<StateFixture> shardedStates, int sliceCount, boolean stagesActions, Set<String> outcomes) {
+unsharded = unshardedStates.get();
+unshardedWithPlans = unshardedStates.get();
+this.stagesActions = stagesActions;
         this.seed = seed;
         this.random = new SplittableRandom(seed);
         this.outcomes = outcomes;
-        sharded = new ShardedFixture(start);
-        restored = new StateFixture(StateMachine.VERSION, start);
+        sharded = new ShardedFixture(shardedStates.get(), sliceCount);
+restored = shardedStates.get();
         plans = new PlanDriver(sharded, unsharded, random, this::applyInternal);
     }
 
@@ -97,7 +109,9 @@ final class TopologyComparison {
 
     void submitCommand(Command command) {
         outcomes.add(command.getType() + " submitted");
-        if (command instanceof CreateCut cut) {
+        if (!sharded.state.machine.isSharded() && (command instanceof CreateCut || command instanceof PinEndOfDay)) {
+tryCommand(new Lease(command));
+} else if (command instanceof CreateCut cut) {
             tryCommand(new Lease(new CreateCut(cut.requestId(), cut.marksVersion(), CutRoot.FORMAT_VERSION)));
         } else if (command instanceof PinEndOfDay pin) {
             tryCommand(new Lease(new PinEndOfDay(
@@ -109,8 +123,7 @@ final class TopologyComparison {
                     pin.confirmed())));
         } else if (command instanceof CreatePastCut cut) {
             tryCommand(new Lease(new CreatePastCut(cut.requestId(), cut.position(), true)));
-        } else if (stagesActions
-                && command.getType().mayChangeManyRows()
+        } else if (stagesActions && hasSlices() && command.getType().mayChangeManyRows()
                 && !plans.isPlanning()
                 && plans.tryStartPlan(command)) {
             outcomes.add(command.getType() + " staged");
@@ -135,7 +148,32 @@ final class TopologyComparison {
         }
     }
 
-    void finish() {
+    ShardedFixture getSharded() {
+return sharded;
+}
+
+StateFixture getUnsharded() {
+return unsharded;
+}
+
+/** {@code listener} runs after each command that took a checkpoint. */
+void setCheckpointListener(Runnable listener) {
+checkpointListener = listener;
+}
+
+/** Applies a command that reads no row. A staged plan does not outlive a change of the topology. */
+Result applyStep(Command command) {
+if (plans.isPlanning() && command instanceof DropLocalRows) {
+commitPlan();
+}
+return tryCommand(new Lease(command));
+}
+
+private boolean hasSlices() {
+return sharded.state.machine.findCopyCatalog() != null;
+}
+
+void finish() {
         if (plans.isPlanning()) {
             commitPlan();
         }
@@ -149,7 +187,7 @@ final class TopologyComparison {
         ChangeDigests digests = new ChangeDigests();
         ChangeExtractor extractor = new ChangeExtractor();
         FillHistory.scanRecords(
-                sharded.state.history, 1, getPosition(), record -> extractor.extractChanges(record, digests));
+                sharded.state.history, sharded.state.machine.findShardCatalog().getStartPosition(), getPosition(), record -> extractor.extractChanges(record, digests));
         assertThat(sharded.state.machine.findShardCatalog().getChangeDigests().getSliceDigest(0, 1))
                 .as("seed %d", seed)
                 .isEqualTo(digests.getSliceDigest(0, 1));
@@ -188,8 +226,13 @@ final class TopologyComparison {
         compareResult(command, result);
         lastClosedEpochDay =
                 (int) sharded.state.machine.getSummary().firstOpenDate().toEpochDay() - 1;
-        compareRows();
-        if (sharded.state.checkpoints.containsKey(getPosition())) {
+        if (command instanceof StartMigration && result.status() == Status.APPLIED) {
+sharded.splitCheckpoint();
+}
+if (hasSlices()) {
+compareRows();
+}
+if (sharded.state.checkpoints.containsKey(getPosition())) {
             applyRestoredBatch();
             assertThat(restored.checkpoints.get(getPosition()))
                     .as("seed %d", seed)
@@ -201,8 +244,9 @@ final class TopologyComparison {
                         .isEqualTo(unsharded.checkpoints.get(getPosition()));
             }
             beginEntry();
-        }
-        return result;
+checkpointListener.run();
+}
+return result;
     }
 
     private void deferCommand(Lease lease) {
@@ -216,11 +260,11 @@ final class TopologyComparison {
 
     /** The records are the change stream. */
     private void compareResult(Command command, Result result) {
-        if (command instanceof CheckpointSlices && result.isSuccess()) {
+        if ((command instanceof CheckpointSlices || (command instanceof MigrationCommand && command.getType().takesCheckpoint())) && result.status() == Status.APPLIED) {
             assertThat(applyUnsharded(new Checkpoint()).status()).isEqualTo(Status.APPLIED);
             return;
         }
-        if (result.reason() == Reason.UNSUPPORTED_WHEN_SHARDED || command instanceof StartSharding) {
+        if (result.reason() == Reason.UNSUPPORTED_WHEN_SHARDED || command instanceof StartSharding || command instanceof MigrationCommand) {
             skipUnshardedPosition();
             return;
         }
@@ -251,7 +295,7 @@ final class TopologyComparison {
         expected.sort(Comparator.comparingLong(RowValue::key));
         assertThat(raiseClosedDates(sharded.listRows())).as("seed %d", seed).isEqualTo(expected);
         assertThat(sharded.state.machine.getBucketDigests()).isEqualTo(unsharded.machine.getBucketDigests());
-        for (Watch watch : sharded.state.machine.getWatches().getCatalog().getWatches()) {
+        for (Watch watch : sharded.state.machine.findCopyCatalog().getRows().getWatches()) {
             List<WatchTarget> targets = watch.getTargets();
             if (watch.getProgress() == Progress.LOADED && targets.get(0).kind() != WatchTarget.Kind.LARGE_ROWS) {
                 assertThat(raiseClosedDates(watch.getRows()))
@@ -271,6 +315,9 @@ final class TopologyComparison {
     }
 
     private void renewAllowance() {
+if (!sharded.state.machine.isSharded()) {
+return;
+}
         RowCatalog catalog = sharded.state.machine.getWatches().getCatalog();
         int slice = random.nextInt(catalog.getSliceCount());
         if (catalog.getAllowances().isRenewalDue(slice) && random.nextInt(4) == 0) {

@@ -1,0 +1,171 @@
+package io.ruthven.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.command.MigrationCommand;
+import io.ruthven.protocol.command.HeldReport;
+import io.ruthven.protocol.slice.CopyState;
+import io.ruthven.state.catalog.ShardCatalog;
+import io.ruthven.protocol.command.AssignCopy;
+import io.ruthven.protocol.command.RegisterShard;
+import io.ruthven.protocol.command.DescribeLocalRows;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.StartMigration;
+import io.ruthven.protocol.command.DropLocalRows;
+import io.ruthven.protocol.command.CheckpointSlices;
+import io.ruthven.protocol.command.AbandonMigration;
+import io.ruthven.protocol.command.Checkpoint;
+import io.ruthven.protocol.command.Genesis;
+import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.CommandType;
+import io.ruthven.protocol.command.StartSharding;
+import org.junit.jupiter.api.Test;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import java.util.function.LongFunction;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.TreeSet;
+import java.util.Set;
+import java.util.List;
+/**
+ * A state machine that migrates at a random position must give the results, rows, history records and old cuts of one that
+ * never does. {@link TopologyComparison} also requires equal checkpoints of a replica that restarts and one that does not.
+ */
+class MigrationDifferentialTest {
+    private static final int SEED_COUNT = Integer.getInteger("seeds", 24);
+    private static final List<Integer> SHARD_IDS = List.of(11, 12, 13);
+    private static final UUID INCARNATION = new UUID(1, 1);
+    private static final List<Long> ALLOWANCES = List.of(8L, 1L << 53, StartSharding.MAX_ALLOWANCE);
+
+    private final Set<String> outcomes = new TreeSet<>();
+    private final Set<String> outcomesAfterDrop = new TreeSet<>();
+    private int rebuiltCutCount;
+
+    @Test
+    void everyCommandTypeHasTheSameEffectAfterAMigration() {
+        for (int seed = 0; seed < 2 * SEED_COUNT; seed++) {
+            TinyBookGenerator generator = new TinyBookGenerator(seed);
+            new Run(seed, seed % 3 == 0 ? generator::generateAliasCommands : generator::generateCommands).migrate();
+        }
+
+        assertThat(Stream.of(CommandType.values()).filter(CommandType::addsData))
+                .allSatisfy(type -> assertThat(outcomesAfterDrop).contains(type + " APPLIED"));
+        assertThat(outcomesAfterDrop).contains("FILL ROW_HAS_BALANCE", "SPLIT APPLIED after a plan");
+        assertThat(rebuiltCutCount).isGreaterThan(SEED_COUNT);
+    }
+
+    @Test
+    void rowsThatWereLargeBeforeTheDropOverflowAtTheSameCommands() {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            new Run(seed, new CommandGenerator(seed)::generateCommands).migrate();
+        }
+
+        assertThat(outcomesAfterDrop).contains("FILL OVERFLOW", "FILL APPLIED after a deferral");
+    }
+
+    private final class Run {
+        private final int seed;
+        private final LongFunction<List<Command>> generator;
+        private final SplittableRandom random;
+        private final StartSharding start;
+        private final TopologyComparison comparison;
+        private final ShardedFixture sharded;
+
+        Run(int seed, LongFunction<List<Command>> generator) {
+            this.seed = seed;
+            this.generator = generator;
+            random = new SplittableRandom(seed);
+            start = new StartSharding(2 << random.nextInt(3), ALLOWANCES.get(random.nextInt(ALLOWANCES.size())));
+            Supplier<StateFixture> states = () -> new StateFixture(1 + seed % StateMachine.VERSION);
+            comparison = new TopologyComparison(seed, states, states, start.sliceCount(), random.nextBoolean(), outcomes);
+            sharded = comparison.getSharded();
+            comparison.setCheckpointListener(this::storeSliceFiles);
+        }
+
+        void migrate() {
+            submitCommands(random.nextInt(200));
+            requireApplied(new Genesis(new UUID(1, 2), 42, StateMachine.VERSION));
+            requireApplied(new Checkpoint());
+            submitCommands(random.nextInt(100));
+            if (random.nextInt(4) == 0) {
+                startMigration();
+                requireApplied(new AbandonMigration());
+                submitCommands(random.nextInt(20));
+            }
+            startMigration();
+            requireApplied(new CheckpointSlices(true));
+            submitCommands(random.nextInt(50));
+            long dropPosition = requireApplied(new DropLocalRows());
+            outcomes.clear();
+            submitCommands(200);
+            comparison.finish();
+            outcomesAfterDrop.addAll(outcomes);
+            compareOldCuts(dropPosition);
+        }
+
+        private void startMigration() {
+            long position = requireApplied(new StartMigration(start));
+            assertThat(comparison.applyStep(new DropLocalRows())).isEqualTo(Result.ofRejected(Reason.MIGRATION_NOT_READY));
+            int openingEpochDay = List.of(
+                            0, (int) Commands.DATE.toEpochDay() + random.nextInt(9), sharded.state.machine.selectOpeningEpochDay())
+                    .get(random.nextInt(3));
+            requireApplied(new DescribeLocalRows(position, 1, 0, openingEpochDay, false));
+            for (int shardId : SHARD_IDS) {
+                requireApplied(new RegisterShard(shardId, "domain-" + shardId, INCARNATION, 0));
+                requireApplied(new AssignCopy(shardId, IntStream.range(0, start.sliceCount()).boxed().toList()));
+            }
+            submitCommands(random.nextInt(50));
+        }
+
+        /** The log accepts these reports only if the split slices and the later feed have the voters' digests. */
+        private void storeSliceFiles() {
+            ShardCatalog shards = sharded.state.machine.findCopyCatalog();
+            long position = comparison.getPosition();
+            if (shards == null || sharded.state.machine.isSharded() || shards.getDurability().findCheckpoint(position) == null) {
+                return;
+            }
+            Stream.of(SHARD_IDS.get(0), SHARD_IDS.get(1))
+                    .flatMap(shardId -> sharded.createFileReports(shardId, INCARNATION).stream())
+                    .toList()
+                    .forEach(this::requireApplied);
+            for (int shardId : SHARD_IDS) {
+                List<CopyState> copies = IntStream.range(0, start.sliceCount())
+                        .mapToObj(slice -> shards.getDurability().getCopyState(slice, shardId))
+                        .map(copy -> new CopyState(copy.slice(), copy.assignmentPosition(), position))
+                        .toList();
+                requireApplied(new HeldReport(shardId, INCARNATION, copies));
+            }
+        }
+
+        private void compareOldCuts(long dropPosition) {
+            comparison.getUnsharded().cuts.headMap(dropPosition).forEach((position, expected) -> {
+                if (sharded.state.machine.getCuts().findCut(position) != null) {
+                    rebuiltCutCount++;
+                    assertThat(sharded.state.rebuildCut(position).getChecksum())
+                            .as("seed %d, cut %d", seed, position)
+                            .isEqualTo(expected.getChecksum());
+                }
+            });
+        }
+
+        /** Omits the commands that would end the migration or change the version. */
+        private void submitCommands(int stepCount) {
+            for (int step = 0; step < stepCount; step++) {
+                generator.apply(comparison.getPosition()).stream()
+                        .filter(command -> !(command instanceof Genesis
+                                || command instanceof MigrationCommand
+                                || command instanceof StartSharding))
+                        .forEach(comparison::submitCommand);
+            }
+        }
+
+        private long requireApplied(Command command) {
+            Result result = comparison.applyStep(command);
+            assertThat(result.status()).as("seed %d: %s of %s", seed, result, command).isEqualTo(Status.APPLIED);
+            return result.position();
+        }
+    }
+}
