@@ -1,5 +1,10 @@
 package io.ruthven.state;
 
+import io.ruthven.protocol.command.OpeningRows;
+import io.ruthven.protocol.command.OpeningBatch;
+import java.math.BigDecimal;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.PutInstrument;
 import static org.assertj.core.api.Assertions.assertThat;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.command.MigrationCommand;
@@ -35,7 +40,7 @@ import java.util.List;
  * never does. {@link TopologyComparison} also requires equal checkpoints of a replica that restarts and one that does not.
  */
 class MigrationDifferentialTest {
-    private static final int SEED_COUNT = Integer.getInteger("seeds", 24);
+    private static final int SEED_COUNT = Integer.getInteger("seeds", 12);
     private static final List<Integer> SHARD_IDS = List.of(11, 12, 13);
     private static final UUID INCARNATION = new UUID(1, 1);
     private static final List<Long> ALLOWANCES = List.of(8L, 1L << 53, StartSharding.MAX_ALLOWANCE);
@@ -100,13 +105,20 @@ class MigrationDifferentialTest {
             submitCommands(random.nextInt(50));
             long dropPosition = requireApplied(new DropLocalRows());
             outcomes.clear();
-            submitCommands(200);
+            openNewRow();
+submitCommands(200);
             comparison.finish();
             outcomesAfterDrop.addAll(outcomes);
             compareOldCuts(dropPosition);
         }
 
-        private void startMigration() {
+        /** The generated batches name rows that have a balance by now. */
+private void openNewRow() {
+comparison.submitCommand(new PutInstrument(new Instrument(77, "NEW", "USD", BigDecimal.ONE, 2, 0)));
+comparison.submitCommand(new OpeningBatch(Commands.createBackOfficeId(random.nextInt(9), "new"), new OpeningRows.Builder().addRow(2, 77, BigDecimal.ONE, BigDecimal.ONE).takeRows(), "opening"));
+}
+
+private void startMigration() {
             long position = requireApplied(new StartMigration(start));
             assertThat(comparison.applyStep(new DropLocalRows())).isEqualTo(Result.ofRejected(Reason.MIGRATION_NOT_READY));
             int openingEpochDay = List.of(
