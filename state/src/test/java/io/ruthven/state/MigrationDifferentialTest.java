@@ -40,7 +40,7 @@ import java.util.List;
  * never does. {@link TopologyComparison} also requires equal checkpoints of a replica that restarts and one that does not.
  */
 class MigrationDifferentialTest {
-    private static final int SEED_COUNT = Integer.getInteger("seeds", 12);
+    private static final int SEED_COUNT = Integer.getInteger("seeds", 24);
     private static final List<Integer> SHARD_IDS = List.of(11, 12, 13);
     private static final UUID INCARNATION = new UUID(1, 1);
     private static final List<Long> ALLOWANCES = List.of(8L, 1L << 53, StartSharding.MAX_ALLOWANCE);
