@@ -26,7 +26,7 @@ final class ClusterLink {
     private long pollIntervalNs = MIN_POLL_INTERVAL_NS;
     private long pollCount;
     private boolean isPolling;
-private long dropPosition = Long.MAX_VALUE;
+    private long dropPosition = Long.MAX_VALUE;
 
     /** {@code status} is from after the registration, so no earlier change of the map has an effect on this process. */
     ClusterLink(RuthvenClient client, RegisterShard registration, SliceStatus status, Runnable onStatus) {
@@ -50,16 +50,16 @@ private long dropPosition = Long.MAX_VALUE;
     }
 
     /** Returns whether the shard servers render the cut at {@code position}, which a feed has reached. */
-boolean isShardedAt(long position) {
-return position >= Math.min(dropPosition, status.origin().firstShardedPosition());
-}
+    boolean isShardedAt(long position) {
+        return position >= Math.min(dropPosition, status.origin().firstShardedPosition());
+    }
 
-/** Records the end of a migration, which the feed may show before the status does. */
-void recordDrop(long position) {
-dropPosition = position;
-}
+    /** Records the end of a migration, which the feed may show before the status does. */
+    void recordDrop(long position) {
+        dropPosition = position;
+    }
 
-/** Reads the status now, and then at growing intervals. */
+    /** Reads the status now, and then at growing intervals. */
     void refreshStatus() {
         pollIntervalNs = MIN_POLL_INTERVAL_NS;
         if (!isPolling) {
@@ -98,8 +98,8 @@ dropPosition = position;
                     } else if (RequestFailedException.fromCause(failure).getCode() == ErrorCode.HISTORY_CONFLICT) {
                         throw new RolledBackException(registration.shardId(), status.watermark());
                     } else if (RequestFailedException.fromCause(failure).getCode() == ErrorCode.FAILED_PRECONDITION) {
-throw new MigrationAbandonedException(registration.shardId());
-}
+                        throw new MigrationAbandonedException(registration.shardId());
+                    }
                 }));
     }
 

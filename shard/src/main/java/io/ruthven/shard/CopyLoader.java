@@ -37,7 +37,7 @@ final class CopyLoader {
 
     private final ClusterLink link;
     private final SliceFiles files;
-private final OriginLoader origin;
+    private final OriginLoader origin;
     private final SliceCopies threads;
     private final Map<Integer, Integer> attemptCounts = new HashMap<>();
 
@@ -45,7 +45,7 @@ private final OriginLoader origin;
     private final Map<Integer, Long> rebuiltPositions = new HashMap<>();
 
     CopyLoader(ClusterLink link, SliceFiles files, OriginLoader origin, SliceCopies threads) {
-this.origin = origin;
+        this.origin = origin;
         this.link = link;
         this.files = files;
         this.threads = threads;
@@ -87,28 +87,29 @@ this.origin = origin;
         List<Copy> copies = new ArrayList<>();
         List<Watermark> starts = new ArrayList<>(List.of(link.getStatus().watermark()));
         List<Integer> originSlices = new ArrayList<>();
-AtomicInteger remainingCount = new AtomicInteger(slices.size() + 1);
-Runnable onDone = () -> {
-if (remainingCount.decrementAndGet() == 0) {
-origin.loadCopies(originSlices, mayDownload, originCopies -> {
-copies.addAll(originCopies);
-if (!originCopies.isEmpty()) {
-starts.add(link.getStatus().origin().watermark());
-}
-onLoaded.accept(new Batch(copies, Collections.min(starts, Comparator.comparingLong(Watermark::position))));
-});
-}
-};
+        AtomicInteger remainingCount = new AtomicInteger(slices.size() + 1);
+        Runnable onDone = () -> {
+            if (remainingCount.decrementAndGet() == 0) {
+                origin.loadCopies(originSlices, mayDownload, originCopies -> {
+                    copies.addAll(originCopies);
+                    if (!originCopies.isEmpty()) {
+                        starts.add(link.getStatus().origin().watermark());
+                    }
+                    onLoaded.accept(
+                            new Batch(copies, Collections.min(starts, Comparator.comparingLong(Watermark::position))));
+                });
+            }
+        };
         for (int slice : slices) {
             tryBases(slice, new ArrayDeque<>(bases.apply(slice)), mayDownload, onDone, (copy, start) -> {
-if (copy == null) {
-originSlices.add(slice);
-} else {
-copies.add(copy);
-starts.add(start);
-}
-onDone.run();
-});
+                if (copy == null) {
+                    originSlices.add(slice);
+                } else {
+                    copies.add(copy);
+                    starts.add(start);
+                }
+                onDone.run();
+            });
         }
         link.getClient().getLoop().execute(onDone);
     }
@@ -139,7 +140,7 @@ onDone.run();
     }
 
     /** {@code onLoaded} gets no copy for the origin, which is loaded for all slices together. */
-private void tryBases(
+    private void tryBases(
             int slice,
             Queue<Base> bases,
             boolean mayDownload,

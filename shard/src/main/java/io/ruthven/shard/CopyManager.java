@@ -1,11 +1,11 @@
 package io.ruthven.shard;
 
-import io.ruthven.protocol.command.MigrationCommand;
 import io.ruthven.protocol.command.AssignCopy;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.DescribeCut;
 import io.ruthven.protocol.command.DurabilityCommand;
 import io.ruthven.protocol.command.JoinCopies;
+import io.ruthven.protocol.command.MigrationCommand;
 import io.ruthven.protocol.command.RegisterShard;
 import io.ruthven.protocol.feed.FeedEvent;
 import io.ruthven.protocol.slice.SliceMap;
@@ -81,7 +81,12 @@ final class CopyManager implements FeedApplier.Host, FileKeeper.Host {
     private long holdTimeoutNs;
     private boolean isJoinRequested;
 
-    CopyManager(FeedApplier.Context context, SliceFiles files, OriginLoader origin, DivergedCopies diverged, Listener listener) {
+    CopyManager(
+            FeedApplier.Context context,
+            SliceFiles files,
+            OriginLoader origin,
+            DivergedCopies diverged,
+            Listener listener) {
         this.context = context;
         this.files = files;
         this.diverged = diverged;
@@ -252,7 +257,8 @@ final class CopyManager implements FeedApplier.Host, FileKeeper.Host {
     }
 
     private static boolean changesStatus(Command command) {
-        return command instanceof DurabilityCommand || command instanceof MigrationCommand
+        return command instanceof DurabilityCommand
+                || command instanceof MigrationCommand
                 || command instanceof AssignCopy
                 || command instanceof DescribeCut
                 || command instanceof RegisterShard;

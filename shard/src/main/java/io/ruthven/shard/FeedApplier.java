@@ -1,10 +1,10 @@
 package io.ruthven.shard;
 
-import io.ruthven.protocol.command.DropLocalRows;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.feed.FeedListener;
 import io.ruthven.client.feed.FeedSubscription;
 import io.ruthven.protocol.command.CreateCut;
+import io.ruthven.protocol.command.DropLocalRows;
 import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.feed.FeedEvent;
 import io.ruthven.protocol.feed.FeedPage;
@@ -172,9 +172,9 @@ final class FeedApplier implements FeedListener {
     @Override
     public boolean onPage(FeedPage page) {
         if (page.event() != null && page.event().command() instanceof DropLocalRows) {
-context.link.recordDrop(page.position());
-}
-boolean isCut = isCut(page) && context.link.isShardedAt(page.position());
+            context.link.recordDrop(page.position());
+        }
+        boolean isCut = isCut(page) && context.link.isShardedAt(page.position());
         long changeBytes =
                 page.sections().stream().mapToLong(FeedPage.Section::length).sum();
         waitingPages.add(new QueuedPage(

@@ -5,6 +5,7 @@ public final class MigrationAbandonedException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     MigrationAbandonedException(int shardId) {
-        super("the migration was abandoned, so shard server " + shardId + " has no copies; delete its data directory, or start it again for another migration");
+        super("the migration was abandoned, so shard server " + shardId
+                + " has no copies; delete its data directory, or start it again for another migration");
     }
 }

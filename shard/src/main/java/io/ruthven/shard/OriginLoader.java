@@ -1,36 +1,37 @@
 package io.ruthven.shard;
 
-import io.ruthven.protocol.wire.Request;
-import io.ruthven.server.store.StateStore;
-import io.ruthven.storage.sealed.SealedFile;
-import io.ruthven.rows.position.PagePool;
-import io.ruthven.rows.slice.Slice;
-import io.ruthven.state.StateSnapshot;
-import io.ruthven.rows.slice.CheckpointSplitter;
-import io.ruthven.storage.file.IoPacer;
-import io.ruthven.storage.sealed.SealedFileReceiver;
-import io.ruthven.server.store.FileDownload;
-import io.ruthven.storage.file.CorruptFileException;
-import java.io.InputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import io.ruthven.server.store.FileSource;
-import io.ruthven.storage.sealed.SealedFileNames;
-import io.ruthven.storage.sealed.SealedFileInfo;
-import io.ruthven.protocol.wire.SliceStatus;
-import io.ruthven.shard.SliceCopies.Copy;
-import java.util.function.Consumer;
-import java.util.Objects;
-import java.util.Map;
-import java.util.List;
-import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
-import io.ruthven.shard.file.PeerSources;
-import io.ruthven.server.store.StoreSettings;
 import io.ruthven.client.RuthvenClient;
+import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.SliceStatus;
+import io.ruthven.rows.position.PagePool;
+import io.ruthven.rows.slice.CheckpointSplitter;
+import io.ruthven.rows.slice.Slice;
+import io.ruthven.server.store.FileDownload;
+import io.ruthven.server.store.FileSource;
+import io.ruthven.server.store.StateStore;
+import io.ruthven.server.store.StoreSettings;
+import io.ruthven.shard.SliceCopies.Copy;
+import io.ruthven.shard.file.PeerSources;
+import io.ruthven.state.StateSnapshot;
+import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.DataDirectory;
-import org.slf4j.LoggerFactory;
+import io.ruthven.storage.file.IoPacer;
+import io.ruthven.storage.sealed.SealedFile;
+import io.ruthven.storage.sealed.SealedFileInfo;
+import io.ruthven.storage.sealed.SealedFileNames;
+import io.ruthven.storage.sealed.SealedFileReceiver;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Creates copies at the {@link SliceStatus.Origin}: empty ones, or for a migrated cluster the parts of the voters'
  * checkpoint, which it downloads and then deletes. Runs on the client's loop.
@@ -46,7 +47,7 @@ final class OriginLoader {
     private final SliceCopies threads;
     private final PeerSources voters;
     private final String sealedName;
-private @Nullable Executor worker;
+    private @Nullable Executor worker;
 
     OriginLoader(ClusterLink link, DataDirectory directory, StoreSettings settings, SliceCopies threads) {
         this.link = link;
@@ -55,7 +56,9 @@ private @Nullable Executor worker;
         this.threads = threads;
         client = link.getClient();
         voters = new PeerSources(client);
-sealedName = SealedFileNames.formatName(SealedFileNames.CHECKPOINTS, link.getStatus().origin().watermark().position());
+        sealedName = SealedFileNames.formatName(
+                SealedFileNames.CHECKPOINTS,
+                link.getStatus().origin().watermark().position());
     }
 
     /** {@code onLoaded} gets the copies that could be loaded. Only one call at a time may download. */
@@ -76,10 +79,15 @@ sealedName = SealedFileNames.formatName(SealedFileNames.CHECKPOINTS, link.getSta
         }
         Executor executor = worker;
         long position = origin.watermark().position();
-        SealedFileInfo file = new SealedFileInfo(
-                sealedName, origin.checkpointSize(), origin.checkpointChecksum());
-        List<FileSource> sources = voters.listSources(client.getConfig().getReplicaIds()).stream().map(OriginLoader::renameRequests).toList();
-        LOG.info("Downloading the {} bytes of the voters' checkpoint {} for {} slices", file.size(), position, slices.size());
+        SealedFileInfo file = new SealedFileInfo(sealedName, origin.checkpointSize(), origin.checkpointChecksum());
+        List<FileSource> sources = voters.listSources(client.getConfig().getReplicaIds()).stream()
+                .map(OriginLoader::renameRequests)
+                .toList();
+        LOG.info(
+                "Downloading the {} bytes of the voters' checkpoint {} for {} slices",
+                file.size(),
+                position,
+                slices.size());
         Consumer<String> onFailed = cause -> {
             LOG.warn("Cannot load the voters' checkpoint {} now: {}", position, cause);
             deleteFile(() -> onLoaded.accept(List.of()));
@@ -108,14 +116,15 @@ sealedName = SealedFileNames.formatName(SealedFileNames.CHECKPOINTS, link.getSta
     }
 
     /** A shard server may fetch no other checkpoint, so this one has a name of its own. */
-private static FileSource renameRequests(FileSource voter) {
-return request -> {
-Request.FetchFile fetch = (Request.FetchFile) request;
-return voter.sendRequest(new Request.FetchFile(SealedFileNames.MIGRATION_CHECKPOINT, fetch.offset(), fetch.length()));
-};
-}
+    private static FileSource renameRequests(FileSource voter) {
+        return request -> {
+            Request.FetchFile fetch = (Request.FetchFile) request;
+            return voter.sendRequest(
+                    new Request.FetchFile(SealedFileNames.MIGRATION_CHECKPOINT, fetch.offset(), fetch.length()));
+        };
+    }
 
-/** Runs on the worker. The accounts are decoded once, and each row thread then reads the rows of its slices. */
+    /** Runs on the worker. The accounts are decoded once, and each row thread then reads the rows of its slices. */
     private void splitCheckpoint(long position, List<Integer> slices, Consumer<List<Copy>> onLoaded) {
         CheckpointSplitter splitter = readSnapshot(input -> StateSnapshot.readSplitter(input, threads.getSliceCount()));
         client.getLoop()
@@ -123,7 +132,8 @@ return voter.sendRequest(new Request.FetchFile(SealedFileNames.MIGRATION_CHECKPO
                         position,
                         slices,
                         (threadSlices, pool) -> loadSlices(splitter, threadSlices, pool),
-                        copies -> Objects.requireNonNull(worker).execute(() -> deleteFile(() -> onLoaded.accept(copies)))));
+                        copies -> Objects.requireNonNull(worker)
+                                .execute(() -> deleteFile(() -> onLoaded.accept(copies)))));
     }
 
     private Map<Integer, Slice> loadSlices(CheckpointSplitter splitter, List<Integer> slices, PagePool pool) {

@@ -1,15 +1,14 @@
 package io.ruthven.shard;
 
-import io.ruthven.protocol.wire.ErrorCode;
-import io.ruthven.protocol.ByteReader;
-import io.ruthven.protocol.wire.MigrationStatus;
-import io.ruthven.protocol.wire.Query;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ConfigException;
+import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.RegisterShard;
 import io.ruthven.protocol.command.Status;
-import io.ruthven.protocol.slice.SliceMap;
+import io.ruthven.protocol.wire.ErrorCode;
+import io.ruthven.protocol.wire.MigrationStatus;
+import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.SliceStatus;
 import io.ruthven.protocol.wire.Watermark;
@@ -39,7 +38,7 @@ final class Registration {
 
     private static final Logger LOG = LoggerFactory.getLogger(Registration.class);
     private static final long RETRY_DELAY_NS = 100_000_000;
-private static final long MIGRATION_POLL_INTERVAL_NS = 250_000_000;
+    private static final long MIGRATION_POLL_INTERVAL_NS = 250_000_000;
 
     private final RuthvenClient client;
     private final EventLoop loop;
@@ -48,7 +47,7 @@ private static final long MIGRATION_POLL_INTERVAL_NS = 250_000_000;
     private final Consumer<Outcome> onRegistered;
     private final List<SliceFileName> fileNames;
     private volatile @Nullable UUID clusterId;
-private boolean isAwaitingMigration;
+    private boolean isAwaitingMigration;
 
     /** Blocks while it reads {@code directory}. It ignores the position in {@code identity}. */
     Registration(
@@ -75,19 +74,21 @@ private boolean isAwaitingMigration;
     }
 
     String describeWait() {
-return isAwaitingMigration ? "the start of a migration" : "its registration with the leader";
-}
+        return isAwaitingMigration ? "the start of a migration" : "its registration with the leader";
+    }
 
-void requestSliceMap() {
+    void requestSliceMap() {
         // A new task, because a future would swallow the exception that stops the server.
-        var unused = client.query(new Query.Migration()).whenComplete((answer, failure) -> loop.execute(() -> {
+        var unused = client.query(new Query.Migration())
+                .whenComplete((answer, failure) -> loop.execute(() -> {
                     if (failure == null) {
                         bindDirectory(
                                 new RegisterShard(
                                         identity.shardId(),
                                         identity.failureDomain(),
                                         identity.incarnation(),
-                                        answer.position()), MigrationStatus.decode(new ByteReader(answer.value())));
+                                        answer.position()),
+                                MigrationStatus.decode(new ByteReader(answer.value())));
                     } else {
                         retryRequest(failure, this::requestSliceMap);
                     }
@@ -97,9 +98,9 @@ void requestSliceMap() {
     private void retryRequest(Throwable cause, Runnable request) {
         RequestFailedException failure = RequestFailedException.fromCause(cause);
         if (failure.getCode() == ErrorCode.FAILED_PRECONDITION) {
-throw new MigrationAbandonedException(identity.shardId());
-}
-if (!failure.getCode().isRetryable()) {
+            throw new MigrationAbandonedException(identity.shardId());
+        }
+        if (!failure.getCode().isRetryable()) {
             throw failure;
         }
         LOG.warn("Waiting for the slice map: {}", failure.getMessage());
@@ -113,14 +114,14 @@ if (!failure.getCode().isRetryable()) {
                     + ", but the configured replicas to cluster " + actualId);
         }
         if (migration.phase() == MigrationStatus.Phase.UNSHARDED) {
-if (!isAwaitingMigration) {
-LOG.info("Cluster {} is not sharded; waiting for `ruthven shard migrate`", actualId);
-}
-isAwaitingMigration = true;
-loop.schedule(MIGRATION_POLL_INTERVAL_NS, this::requestSliceMap);
-return;
-}
-isAwaitingMigration = false;
+            if (!isAwaitingMigration) {
+                LOG.info("Cluster {} is not sharded; waiting for `ruthven shard migrate`", actualId);
+            }
+            isAwaitingMigration = true;
+            loop.schedule(MIGRATION_POLL_INTERVAL_NS, this::requestSliceMap);
+            return;
+        }
+        isAwaitingMigration = false;
         if (clusterId != null) {
             submitCommand(command);
             return;
@@ -161,7 +162,8 @@ isAwaitingMigration = false;
                     } else if (result.status() == Status.UNKNOWN) {
                         loop.schedule(RETRY_DELAY_NS, () -> submitCommand(command));
                     } else if (result.reason() == Reason.STALE_INCARNATION || result.reason() == Reason.NOT_SHARDED) {
-                        // Another process has registered since the map was read, and it may be dead; or the migration was abandoned.
+                        // Another process has registered since the map was read, and it may be dead; or the migration
+                        // was abandoned.
                         loop.schedule(RETRY_DELAY_NS, this::requestSliceMap);
                     } else {
                         throw new IllegalStateException("the cluster refused the registration of shard server "

@@ -90,7 +90,8 @@ final class ShardService implements ShardContext, CopyManager.Listener {
                 settings.renderThreadCount(),
                 limits.getMaxImageBytes());
         FeedApplier.Context feeding = new FeedApplier.Context(link, threads, cuts, () -> new CheckpointWriter(writing));
-        copies = new CopyManager(feeding, files, new OriginLoader(link, directory, limits.store(), threads), diverged, this);
+        copies = new CopyManager(
+                feeding, files, new OriginLoader(link, directory, limits.store(), threads), diverged, this);
         rebuilder = new PieceRebuilder(feeding, copies, limits);
         fileKeeper = new FileKeeper(link, files, diverged, copies);
         pressure = new PressureMonitor(link, limits, files, copies::countCopyBytes);

@@ -1,8 +1,5 @@
 package io.ruthven.shard;
 
-import java.util.function.BiFunction;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.feed.FeedEvent;
 import io.ruthven.protocol.feed.FeedPage;
@@ -28,8 +25,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -176,36 +175,46 @@ final class SliceCopies {
     }
 
     /**
- * Runs {@code loader} once on each row thread, for those of {@code slices} that the thread gets. {@code onLoaded} receives
- * the copies whose slices it has returned.
- */
-void loadCopies(long position, List<Integer> slices, BiFunction<List<Integer>, PagePool, Map<Integer, Slice>> loader, Consumer<List<Copy>> onLoaded) {
-List<Copy> copies = slices.stream().map(slice -> allocateCopy(slice, position)).toList();
-Set<Copy> failed = ConcurrentHashMap.newKeySet();
-AtomicInteger remainingThreadCount = new AtomicInteger(threads.size());
-for (RowThread thread : threads) {
-List<Copy> own = copies.stream().filter(copy -> copy.thread.equals(thread)).toList();
-thread.executor.execute(() -> {
-Map<Integer, Slice> loaded = own.isEmpty() ? Map.of() : loader.apply(own.stream().map(copy -> copy.slice).toList(), thread.pool);
-for (Copy copy : own) {
-copy.contents = loaded.get(copy.slice);
-if (copy.contents == null) {
-failed.add(copy);
-} else {
-copy.byteCount = copy.contents.getByteCount();
-}
-}
-if (remainingThreadCount.decrementAndGet() == 0) {
-loop.execute(() -> {
-copies.stream().filter(failed::contains).forEach(this::discardCopy);
-onLoaded.accept(copies.stream().filter(copy -> !failed.contains(copy)).toList());
-});
-}
-});
-}
-}
+     * Runs {@code loader} once on each row thread, for those of {@code slices} that the thread gets. {@code onLoaded} receives
+     * the copies whose slices it has returned.
+     */
+    void loadCopies(
+            long position,
+            List<Integer> slices,
+            BiFunction<List<Integer>, PagePool, Map<Integer, Slice>> loader,
+            Consumer<List<Copy>> onLoaded) {
+        List<Copy> copies =
+                slices.stream().map(slice -> allocateCopy(slice, position)).toList();
+        Set<Copy> failed = ConcurrentHashMap.newKeySet();
+        AtomicInteger remainingThreadCount = new AtomicInteger(threads.size());
+        for (RowThread thread : threads) {
+            List<Copy> own =
+                    copies.stream().filter(copy -> copy.thread.equals(thread)).toList();
+            thread.executor.execute(() -> {
+                Map<Integer, Slice> loaded = own.isEmpty()
+                        ? Map.of()
+                        : loader.apply(own.stream().map(copy -> copy.slice).toList(), thread.pool);
+                for (Copy copy : own) {
+                    copy.contents = loaded.get(copy.slice);
+                    if (copy.contents == null) {
+                        failed.add(copy);
+                    } else {
+                        copy.byteCount = copy.contents.getByteCount();
+                    }
+                }
+                if (remainingThreadCount.decrementAndGet() == 0) {
+                    loop.execute(() -> {
+                        copies.stream().filter(failed::contains).forEach(this::discardCopy);
+                        onLoaded.accept(copies.stream()
+                                .filter(copy -> !failed.contains(copy))
+                                .toList());
+                    });
+                }
+            });
+        }
+    }
 
-/** Frees the memory of {@code copy} after the pages that are dispatched. */
+    /** Frees the memory of {@code copy} after the pages that are dispatched. */
     void discardCopy(Copy copy) {
         copy.thread.copyCount--;
         copy.thread.executor.execute(copy::releaseContents);

@@ -1,26 +1,27 @@
 package io.ruthven.simulator;
 
-import io.ruthven.simulator.workload.SliceFileAudit;
-import io.ruthven.simulator.workload.ShardOperator;
-import org.jspecify.annotations.Nullable;
-import io.ruthven.simulator.cluster.SimulatedReplica;
-import io.ruthven.state.StateMachine;
-import io.ruthven.simulator.trace.MigrationCounter;
-import io.ruthven.simulator.workload.MigrationOperator;
 import io.ruthven.client.ClientSettings;
-import io.ruthven.simulator.cluster.SimulatedSubscriber;
-import io.ruthven.simulator.fault.ShardFaultInjector;
-import io.ruthven.simulator.fault.FaultInjector;
-import io.ruthven.simulator.cluster.SimulatedShardServer;
-import io.ruthven.protocol.slice.Slices;
-import io.ruthven.simulator.workload.Workload;
-import io.ruthven.simulator.trace.Trace;
 import io.ruthven.client.config.ShardTopology;
+import io.ruthven.protocol.slice.Slices;
+import io.ruthven.simulator.cluster.SimulatedCluster;
+import io.ruthven.simulator.cluster.SimulatedReplica;
+import io.ruthven.simulator.cluster.SimulatedShardServer;
+import io.ruthven.simulator.cluster.SimulatedSubscriber;
+import io.ruthven.simulator.fault.FaultInjector;
+import io.ruthven.simulator.fault.ShardFaultInjector;
 import io.ruthven.simulator.platform.Scheduler;
-import java.util.SplittableRandom;
+import io.ruthven.simulator.trace.MigrationCounter;
+import io.ruthven.simulator.trace.Trace;
+import io.ruthven.simulator.workload.MigrationOperator;
+import io.ruthven.simulator.workload.ShardOperator;
+import io.ruthven.simulator.workload.SliceFileAudit;
+import io.ruthven.simulator.workload.Workload;
+import io.ruthven.state.StateMachine;
 import java.time.Duration;
 import java.util.List;
-import io.ruthven.simulator.cluster.SimulatedCluster;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
 /** One seed: an unsharded cluster, perhaps of an earlier version, moves to shard servers under load and under faults of all servers. */
 public final class MigrationSimulation {
     private static final List<Integer> SLICE_COUNTS = List.of(2, 4, 4, 8, 16);
@@ -60,11 +61,11 @@ public final class MigrationSimulation {
         }
         // A server that learns late of an abandoned migration stops, and its supervisor starts it again.
         workload.stop();
-cluster.runUntil("the migration to finish", () -> {
+        cluster.runUntil("the migration to finish", () -> {
             cluster.getShards().forEach(SimulatedShardServer::start);
             return migration.isFinished();
         });
-workload.start(drawOperationInterval());
+        workload.start(drawOperationInterval());
         runWithFaults(hasVoterFaults ? voterFaults : null, shardFaults, SHORT_PHASE);
         cluster.getShards().forEach(server -> {
             server.restart();

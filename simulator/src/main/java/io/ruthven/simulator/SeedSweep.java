@@ -1,9 +1,9 @@
 package io.ruthven.simulator;
 
-import io.ruthven.simulator.trace.MigrationCounter;
 import io.ruthven.simulator.fault.Fault;
 import io.ruthven.simulator.fault.ShardFault;
 import io.ruthven.simulator.trace.Counter;
+import io.ruthven.simulator.trace.MigrationCounter;
 import io.ruthven.simulator.trace.ShardCounter;
 import io.ruthven.simulator.trace.Trace;
 import io.ruthven.simulator.trace.VoterCounter;
@@ -57,11 +57,16 @@ public final class SeedSweep {
     }
 
     /** Runs {@link MigrationSimulation}s. */
-public static SeedSweep ofMigrations(BiConsumer<Long, Throwable> failureHandler) {
-return new SeedSweep(seed -> new MigrationSimulation(seed).run(), Stream.<Enum<?>>concat(Stream.of(MigrationCounter.values()), Stream.of(ShardCounter.COMMAND_SKIPPED, ShardCounter.PARTIAL_CUT_VERIFIED)), failureHandler);
-}
+    public static SeedSweep ofMigrations(BiConsumer<Long, Throwable> failureHandler) {
+        return new SeedSweep(
+                seed -> new MigrationSimulation(seed).run(),
+                Stream.<Enum<?>>concat(
+                        Stream.of(MigrationCounter.values()),
+                        Stream.of(ShardCounter.COMMAND_SKIPPED, ShardCounter.PARTIAL_CUT_VERIFIED)),
+                failureHandler);
+    }
 
-public static void main(String[] arguments) throws InterruptedException {
+    public static void main(String[] arguments) throws InterruptedException {
         if (arguments.length != 3 || !Stream.of(arguments).allMatch(argument -> argument.matches("\\d{1,9}"))) {
             System.err.println(
                     "expected the arguments FIRST_SEED SEED_COUNT THREAD_COUNT, found " + List.of(arguments));
@@ -73,7 +78,9 @@ public static void main(String[] arguments) throws InterruptedException {
         };
         SeedSweep sweep = Boolean.getBoolean("simulator.voters")
                 ? ofVoterChanges(printer)
-                : Boolean.getBoolean("simulator.migration") ? ofMigrations(printer) : new SeedSweep(Boolean.getBoolean("simulator.sharded"), printer);
+                : Boolean.getBoolean("simulator.migration")
+                        ? ofMigrations(printer)
+                        : new SeedSweep(Boolean.getBoolean("simulator.sharded"), printer);
         long startNs = System.nanoTime();
         sweep.runSeeds(Long.parseLong(arguments[0]), Long.parseLong(arguments[1]), Integer.parseInt(arguments[2]))
                 .forEach((name, count) -> System.out.printf(Locale.ROOT, "%-32s %,14d%n", name, count));

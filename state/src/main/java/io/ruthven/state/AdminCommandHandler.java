@@ -1,6 +1,5 @@
 package io.ruthven.state;
 
-import io.ruthven.protocol.command.MigrationCommand;
 import io.ruthven.protocol.command.AdvanceLogTime;
 import io.ruthven.protocol.command.AssignCopy;
 import io.ruthven.protocol.command.BindIdRecipe;
@@ -26,6 +25,7 @@ import io.ruthven.protocol.command.HeaderReport;
 import io.ruthven.protocol.command.InvalidCommandException;
 import io.ruthven.protocol.command.MarkRead;
 import io.ruthven.protocol.command.MarksChunk;
+import io.ruthven.protocol.command.MigrationCommand;
 import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.PutAccount;
 import io.ruthven.protocol.command.PutAccounts;
@@ -50,7 +50,6 @@ import io.ruthven.state.catalog.CutCatalog;
 import io.ruthven.state.catalog.LogState;
 import io.ruthven.state.catalog.MarksCatalog;
 import io.ruthven.state.catalog.ReferenceCatalog;
-import io.ruthven.state.catalog.ShardCatalog;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -66,7 +65,7 @@ final class AdminCommandHandler {
     private final MarksCatalog marks;
     private final EndOfDayRules endOfDayRules;
     private final ShardRules shardRules;
-private final MigrationRules migrationRules;
+    private final MigrationRules migrationRules;
     private final int requiredReportCount;
 
     private record CutKind(String marksVersion, int formatVersion) {}
@@ -82,15 +81,15 @@ private final MigrationRules migrationRules;
         this.marks = catalogs.getMarks();
         this.endOfDayRules = new EndOfDayRules(state, this::createEndOfDayCut);
         this.shardRules = shardRules;
-this.migrationRules = new MigrationRules(state, this::addCheckpoint);
+        this.migrationRules = new MigrationRules(state, this::addCheckpoint);
         this.requiredReportCount = requiredReportCount;
     }
 
     MigrationRules getMigrationRules() {
-return migrationRules;
-}
+        return migrationRules;
+    }
 
-/** Records forms that readers of release 0.2.0 decode: an update as its whole definition, a deletion without its flag. */
+    /** Records forms that readers of release 0.2.0 decode: an update as its whole definition, a deletion without its flag. */
     Result applyAndRecord(Command command, String principal) {
         if (!RecordLimit.fitsRecord(command)) {
             return Result.ofRejected(Reason.MALFORMED);
@@ -172,7 +171,8 @@ return migrationRules;
             case RESEND ->
                 applyAction(() -> catalogs.setSources(catalogs.getSources().withResend((Resend) command)));
             case START_SHARDING -> shardRules.startSharding((StartSharding) command);
-            case START_MIGRATION, DESCRIBE_LOCAL_ROWS, DROP_LOCAL_ROWS, ABANDON_MIGRATION -> migrationRules.applyCommand((MigrationCommand) command);
+            case START_MIGRATION, DESCRIBE_LOCAL_ROWS, DROP_LOCAL_ROWS, ABANDON_MIGRATION ->
+                migrationRules.applyCommand((MigrationCommand) command);
             case REGISTER_SHARD -> shardRules.registerShard((RegisterShard) command);
             case MARK_READ, MARK_LOOKUP -> markRead((MarkRead) command);
             case ASSIGN_COPY -> shardRules.assignCopy((AssignCopy) command);
@@ -246,8 +246,8 @@ return migrationRules;
                     PRESSURE_REPORT,
                     DRAIN_SHARD -> {}
             case MARK_READ, MARK_LOOKUP -> {}
-// The checkpoint of a drop is retained, so no replay passes one.
-case START_MIGRATION, DESCRIBE_LOCAL_ROWS, DROP_LOCAL_ROWS, ABANDON_MIGRATION -> {}
+            // The checkpoint of a drop is retained, so no replay passes one.
+            case START_MIGRATION, DESCRIBE_LOCAL_ROWS, DROP_LOCAL_ROWS, ABANDON_MIGRATION -> {}
             case RELEASE_CUT, SET_RETENTION, DELETE_HISTORY, CHECKPOINT, CHECKSUM_REPORT, DESCRIBE_CUT -> {}
             case WATCH_ROWS, ROW_VALUES, RELEASE_ROWS, RESUME_CLIENT, ROW_REPORT, STAGE_CHANGES, COMMIT_ACTION -> {}
             case DELETE_UNUSED_HISTORY,
@@ -369,7 +369,8 @@ case START_MIGRATION, DESCRIBE_LOCAL_ROWS, DROP_LOCAL_ROWS, ABANDON_MIGRATION ->
         }
         boolean isFormat2 = request.prefersFormat2() && position >= log.getVersion4Position();
         boolean isSharded = catalogs.isShardedAt(position);
-if (isSharded && position < Objects.requireNonNull(catalogs.findShards()).getStartPosition()) {
+        if (isSharded
+                && position < Objects.requireNonNull(catalogs.findShards()).getStartPosition()) {
             return Result.ofRejected(Reason.UNSUPPORTED_WHEN_SHARDED);
         }
         if (isSharded && !isFormat2 && cuts.findCut(position) == null) {

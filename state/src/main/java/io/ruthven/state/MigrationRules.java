@@ -1,20 +1,21 @@
 package io.ruthven.state;
 
-import java.util.stream.Collectors;
-import java.util.TreeMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.ruthven.protocol.command.SourceStatistics;
-import io.ruthven.protocol.command.Reason;
-import io.ruthven.protocol.command.Result;
-import io.ruthven.protocol.command.StartSharding;
-import io.ruthven.protocol.command.DescribeLocalRows;
 import io.ruthven.protocol.command.AbandonMigration;
-import io.ruthven.protocol.command.StartMigration;
+import io.ruthven.protocol.command.DescribeLocalRows;
 import io.ruthven.protocol.command.DropLocalRows;
 import io.ruthven.protocol.command.MigrationCommand;
-import io.ruthven.state.catalog.ShardCatalog;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.SourceStatistics;
+import io.ruthven.protocol.command.StartMigration;
+import io.ruthven.protocol.command.StartSharding;
 import io.ruthven.state.catalog.Catalogs;
+import io.ruthven.state.catalog.ShardCatalog;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /** Decides and applies each {@link MigrationCommand}; see journal/design/migration.md. */
 final class MigrationRules {
     private final ReplicatedState state;
@@ -31,7 +32,8 @@ final class MigrationRules {
         ShardCatalog shards = catalogs.findCopies();
         if (shards != null && !shards.getMigration().isInProgress()) {
             return command instanceof DropLocalRows
-                    ? Result.ofDuplicate(Math.max(shards.getStartPosition(), shards.getMigration().dropPosition()))
+                    ? Result.ofDuplicate(Math.max(
+                            shards.getStartPosition(), shards.getMigration().dropPosition()))
                     : Result.ofRejected(Reason.ALREADY_SHARDED);
         }
         if (command instanceof StartMigration start) {

@@ -35,7 +35,7 @@ final class ReplicatedState {
         this.recorder = new HistoryRecorder(
                 history, catalogs.getLog(), () -> catalogs.getDigests().toArray());
         this.ledger = new Ledger(catalogs, history, recorder, positions, statistics);
-attachChangeDigests();
+        attachChangeDigests();
     }
 
     Catalogs getCatalogs() {
@@ -59,13 +59,14 @@ attachChangeDigests();
         boolean isFirst = catalogs.getLog().getGenesis() == null;
         int previousVersion = catalogs.getLog().getVersion();
         ShardCatalog shards = catalogs.findCopies();
-if (shards != null && !genesis.clusterId()
+        if (shards != null
+                && !genesis.clusterId()
                         .equals(Objects.requireNonNull(catalogs.getLog().getGenesis())
                                 .clusterId())) {
             // A restored cluster has the voters' rows of a migration, but not its shard servers.
-if (!abandonMigration()) {
-shards.clearServers();
-}
+            if (!abandonMigration()) {
+                shards.clearServers();
+            }
         }
         catalogs.getLog().setGenesis(genesis);
         if (isFirst) {
@@ -86,27 +87,27 @@ shards.clearServers();
     void startSharding(StartSharding start) {
         catalogs.startSharding(start);
         ledger = new Ledger(catalogs, history, recorder, positions, ledger.getSourceStatistics());
-attachChangeDigests();
-}
+        attachChangeDigests();
+    }
 
-void startMigration(StartSharding start) {
-catalogs.startMigration(start);
-attachChangeDigests();
-}
+    void startMigration(StartSharding start) {
+        catalogs.startMigration(start);
+        attachChangeDigests();
+    }
 
-/** Does {@link Catalogs#abandonMigration}. */
-boolean abandonMigration() {
-boolean isAbandoned = catalogs.abandonMigration();
-attachChangeDigests();
-return isAbandoned;
-}
+    /** Does {@link Catalogs#abandonMigration}. */
+    boolean abandonMigration() {
+        boolean isAbandoned = catalogs.abandonMigration();
+        attachChangeDigests();
+        return isAbandoned;
+    }
 
-private void attachChangeDigests() {
-ShardCatalog shards = catalogs.findCopies();
-recorder.setChangeDigests(shards == null ? null : shards.getChangeDigests());
-}
+    private void attachChangeDigests() {
+        ShardCatalog shards = catalogs.findCopies();
+        recorder.setChangeDigests(shards == null ? null : shards.getChangeDigests());
+    }
 
-/** Returns the cut that the current command took. */
+    /** Returns the cut that the current command took. */
     CutSource createCutSource() {
         long position = catalogs.getLog().getPosition();
         CutInfo cut = catalogs.getCuts().findCut(position);

@@ -30,7 +30,6 @@ final class ShardRules {
         this.state = state;
         this.catalogs = state.getCatalogs();
         this.requiredReportCount = requiredReportCount;
-        
     }
 
     /** Without an instrument there has never been a row, so no row has to move. */
@@ -49,7 +48,7 @@ final class ShardRules {
             return Result.ofRejected(Reason.CLUSTER_NOT_EMPTY);
         }
         state.startSharding(start);
-        
+
         return Result.ofApplied(getPosition());
     }
 
@@ -167,8 +166,6 @@ final class ShardRules {
         ShardCatalog shards = catalogs.findCopies();
         return shards == null ? Result.ofRejected(Reason.NOT_SHARDED) : rule.apply(shards);
     }
-
-    
 
     private long getPosition() {
         return catalogs.getLog().getPosition();

@@ -146,7 +146,7 @@ public final class StateMachine {
      */
     public void forceHistoryDeletion(long position, List<Long> releasedCuts, List<Long> lostSegments) {
         state.abandonMigration();
-lostSegments.forEach(catalogs.getCheckpoints()::removeSegment);
+        lostSegments.forEach(catalogs.getCheckpoints()::removeSegment);
         releasedCuts.forEach(catalogs::releaseCut);
         catalogs.deleteHistory(position);
     }
@@ -346,21 +346,21 @@ lostSegments.forEach(catalogs.getCheckpoints()::removeSegment);
     }
 
     /** Like {@link #findShardCatalog}, and includes the shard servers of a migration in progress. */
-public @Nullable ShardCatalog findCopyCatalog() {
-return catalogs.findCopies();
-}
+    public @Nullable ShardCatalog findCopyCatalog() {
+        return catalogs.findCopies();
+    }
 
-/** Does {@link Catalogs#isShardedAt}. */
-public boolean isShardedAt(long position) {
-return catalogs.isShardedAt(position);
-}
+    /** Does {@link Catalogs#isShardedAt}. */
+    public boolean isShardedAt(long position) {
+        return catalogs.isShardedAt(position);
+    }
 
-/** Does {@link MigrationRules#selectOpeningEpochDay}. */
-public int selectOpeningEpochDay() {
-return adminCommands.getMigrationRules().selectOpeningEpochDay();
-}
+    /** Does {@link MigrationRules#selectOpeningEpochDay}. */
+    public int selectOpeningEpochDay() {
+        return adminCommands.getMigrationRules().selectOpeningEpochDay();
+    }
 
-public SliceMap getSliceMap() {
+    public SliceMap getSliceMap() {
         ShardCatalog shards = catalogs.findShards();
         return shards == null ? SliceMap.UNSHARDED : shards.getMap();
     }

@@ -1,19 +1,19 @@
 package io.ruthven.state;
 
-import io.ruthven.protocol.feed.ChangeSink;
-import io.ruthven.state.catalog.RowScales;
-import io.ruthven.state.catalog.ReferenceCatalog;
-import io.ruthven.rows.slice.CheckpointSplitter;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.GatherBuffer;
 import io.ruthven.protocol.MalformedDataException;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.SourceStatistics;
+import io.ruthven.protocol.feed.ChangeSink;
 import io.ruthven.rows.position.PositionSnapshot;
 import io.ruthven.rows.position.PositionStore;
+import io.ruthven.rows.slice.CheckpointSplitter;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.CheckpointCatalog;
+import io.ruthven.state.catalog.ReferenceCatalog;
+import io.ruthven.state.catalog.RowScales;
 import io.ruthven.state.catalog.StoredCatalog;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistorySegment;
@@ -105,25 +105,26 @@ public final class StateSnapshot implements AutoCloseable {
     }
 
     /** Reads the accounts and instruments from the start of a snapshot of voters with rows. */
-public static CheckpointSplitter readSplitter(InputStream input, int sliceCount) throws IOException {
-ReferenceCatalog reference = Catalogs.decode(readHeader(input)).getReference();
-return new CheckpointSplitter(sliceCount, reference.getAccounts(), reference.getAttributes(), instrumentId -> {
-RowScales scales = reference.getRowScales(instrumentId);
-return ChangeSink.packScales(scales.quantityScale(), scales.cashScale());
-});
-}
+    public static CheckpointSplitter readSplitter(InputStream input, int sliceCount) throws IOException {
+        ReferenceCatalog reference = Catalogs.decode(readHeader(input)).getReference();
+        return new CheckpointSplitter(sliceCount, reference.getAccounts(), reference.getAttributes(), instrumentId -> {
+            RowScales scales = reference.getRowScales(instrumentId);
+            return ChangeSink.packScales(scales.quantityScale(), scales.cashScale());
+        });
+    }
 
-private static ByteReader readHeader(InputStream input) throws IOException {
-int length = new ByteReader(input.readNBytes(Integer.BYTES)).readInt();
-ByteReader header = new ByteReader(input.readNBytes(Math.max(length, 0)));
-long version = header.readVarLong();
-if (version != FORMAT_VERSION) {
-throw new MalformedDataException("checkpoint format version " + version + " is not supported; expected " + FORMAT_VERSION);
-}
-return header;
-}
+    private static ByteReader readHeader(InputStream input) throws IOException {
+        int length = new ByteReader(input.readNBytes(Integer.BYTES)).readInt();
+        ByteReader header = new ByteReader(input.readNBytes(Math.max(length, 0)));
+        long version = header.readVarLong();
+        if (version != FORMAT_VERSION) {
+            throw new MalformedDataException(
+                    "checkpoint format version " + version + " is not supported; expected " + FORMAT_VERSION);
+        }
+        return header;
+    }
 
-static ReplicatedState readState(
+    static ReplicatedState readState(
             InputStream input, FillHistory history, PositionStore positions, Runnable onHistoryConfigured)
             throws IOException {
         ByteReader header = readHeader(input);

@@ -1,12 +1,12 @@
 package io.ruthven.state;
 
-import io.ruthven.protocol.command.MigrationCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.MigrationCommand;
 import io.ruthven.protocol.command.RowValue;
 import io.ruthven.protocol.command.StartSharding;
 import io.ruthven.protocol.cut.RowKey;

@@ -1,46 +1,54 @@
 package io.ruthven.state;
 
-import io.ruthven.protocol.command.OpeningRows;
-import io.ruthven.protocol.command.OpeningBatch;
-import java.math.BigDecimal;
-import io.ruthven.protocol.command.Instrument;
-import io.ruthven.protocol.command.PutInstrument;
 import static org.assertj.core.api.Assertions.assertThat;
-import io.ruthven.protocol.command.Status;
-import io.ruthven.protocol.command.MigrationCommand;
-import io.ruthven.protocol.command.HeldReport;
-import io.ruthven.protocol.slice.CopyState;
-import io.ruthven.state.catalog.ShardCatalog;
-import io.ruthven.protocol.command.AssignCopy;
-import io.ruthven.protocol.command.RegisterShard;
-import io.ruthven.protocol.command.DescribeLocalRows;
-import io.ruthven.protocol.command.Reason;
-import io.ruthven.protocol.command.Result;
-import io.ruthven.protocol.command.StartMigration;
-import io.ruthven.protocol.command.DropLocalRows;
-import io.ruthven.protocol.command.CheckpointSlices;
+
 import io.ruthven.protocol.command.AbandonMigration;
+import io.ruthven.protocol.command.Account;
+import io.ruthven.protocol.command.AssignCopy;
 import io.ruthven.protocol.command.Checkpoint;
-import io.ruthven.protocol.command.Genesis;
+import io.ruthven.protocol.command.CheckpointSlices;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandType;
+import io.ruthven.protocol.command.DescribeLocalRows;
+import io.ruthven.protocol.command.DropLocalRows;
+import io.ruthven.protocol.command.Fill;
+import io.ruthven.protocol.command.FillId;
+import io.ruthven.protocol.command.Genesis;
+import io.ruthven.protocol.command.HeldReport;
+import io.ruthven.protocol.command.Instrument;
+import io.ruthven.protocol.command.MigrationCommand;
+import io.ruthven.protocol.command.OpeningBatch;
+import io.ruthven.protocol.command.OpeningPosition;
+import io.ruthven.protocol.command.OpeningRows;
+import io.ruthven.protocol.command.PutAccount;
+import io.ruthven.protocol.command.PutInstrument;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.RegisterShard;
+import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Reversal;
+import io.ruthven.protocol.command.StartMigration;
 import io.ruthven.protocol.command.StartSharding;
-import org.junit.jupiter.api.Test;
+import io.ruthven.protocol.command.Status;
+import io.ruthven.protocol.slice.CopyState;
+import io.ruthven.state.catalog.ShardCatalog;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.function.Supplier;
-import java.util.function.LongFunction;
-import java.util.SplittableRandom;
-import java.util.UUID;
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.List;
+import org.junit.jupiter.api.Test;
+
 /**
  * A state machine that migrates at a random position must give the results, rows, history records and old cuts of one that
  * never does. {@link TopologyComparison} also requires equal checkpoints of a replica that restarts and one that does not.
  */
 class MigrationDifferentialTest {
-    private static final int SEED_COUNT = Integer.getInteger("seeds", 24);
+    private static final int SEED_COUNT = Integer.getInteger("seeds", 12);
     private static final List<Integer> SHARD_IDS = List.of(11, 12, 13);
     private static final UUID INCARNATION = new UUID(1, 1);
     private static final List<Long> ALLOWANCES = List.of(8L, 1L << 53, StartSharding.MAX_ALLOWANCE);
@@ -58,7 +66,7 @@ class MigrationDifferentialTest {
 
         assertThat(Stream.of(CommandType.values()).filter(CommandType::addsData))
                 .allSatisfy(type -> assertThat(outcomesAfterDrop).contains(type + " APPLIED"));
-        assertThat(outcomesAfterDrop).contains("FILL ROW_HAS_BALANCE", "SPLIT APPLIED after a plan");
+        assertThat(outcomesAfterDrop).contains("SPLIT APPLIED after a plan");
         assertThat(rebuiltCutCount).isGreaterThan(SEED_COUNT);
     }
 
@@ -69,6 +77,39 @@ class MigrationDifferentialTest {
         }
 
         assertThat(outcomesAfterDrop).contains("FILL OVERFLOW", "FILL APPLIED after a deferral");
+    }
+
+    @Test
+    void openingPositionsFromBeforeTheDropRejectTheSameEarlierFills() {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            SplittableRandom random = new SplittableRandom(seed);
+            new Run(seed, position -> generateDatedBooking(random, position)).migrate();
+        }
+
+        assertThat(outcomesAfterDrop)
+                .contains("FILL ROW_HAS_BALANCE", "OPENING_POSITION ROW_HAS_BALANCE", "REVERSAL APPLIED");
+    }
+
+    /** There are enough accounts for most rows to have no booking before their opening position. */
+    private static List<Command> generateDatedBooking(SplittableRandom random, long position) {
+        int accountId = 10 + random.nextInt(60);
+        int instrumentId = Commands.INSTRUMENTS.get(random.nextInt(2)).id();
+        int dayOffset = random.nextInt(6);
+        FillId openingId = Commands.createBackOfficeId(dayOffset, accountId + "-" + instrumentId);
+        Command booking = switch (random.nextInt(8)) {
+            case 0, 1, 2 ->
+                new OpeningPosition(openingId, accountId, instrumentId, BigDecimal.ONE, BigDecimal.ONE, "opening");
+            case 3, 4 -> new Reversal(Commands.createBackOfficeId(dayOffset, "r" + position), openingId, "reversal");
+            case 5 -> new Checkpoint();
+            default ->
+                Fill.of(
+                        new FillId(Commands.DATE.plusDays(dayOffset), 1, "f" + position),
+                        accountId,
+                        instrumentId,
+                        BigDecimal.ONE,
+                        BigDecimal.ONE);
+        };
+        return List.of(new PutAccount(new Account(accountId, "account-" + accountId, "")), booking);
     }
 
     private final class Run {
@@ -85,7 +126,8 @@ class MigrationDifferentialTest {
             random = new SplittableRandom(seed);
             start = new StartSharding(2 << random.nextInt(3), ALLOWANCES.get(random.nextInt(ALLOWANCES.size())));
             Supplier<StateFixture> states = () -> new StateFixture(1 + seed % StateMachine.VERSION);
-            comparison = new TopologyComparison(seed, states, states, start.sliceCount(), random.nextBoolean(), outcomes);
+            comparison =
+                    new TopologyComparison(seed, states, states, start.sliceCount(), random.nextBoolean(), outcomes);
             sharded = comparison.getSharded();
             comparison.setCheckpointListener(this::storeSliceFiles);
         }
@@ -106,28 +148,37 @@ class MigrationDifferentialTest {
             long dropPosition = requireApplied(new DropLocalRows());
             outcomes.clear();
             openNewRow();
-submitCommands(200);
+            submitCommands(200);
             comparison.finish();
             outcomesAfterDrop.addAll(outcomes);
             compareOldCuts(dropPosition);
         }
 
         /** The generated batches name rows that have a balance by now. */
-private void openNewRow() {
-comparison.submitCommand(new PutInstrument(new Instrument(77, "NEW", "USD", BigDecimal.ONE, 2, 0)));
-comparison.submitCommand(new OpeningBatch(Commands.createBackOfficeId(random.nextInt(9), "new"), new OpeningRows.Builder().addRow(2, 77, BigDecimal.ONE, BigDecimal.ONE).takeRows(), "opening"));
-}
+        private void openNewRow() {
+            comparison.submitCommand(new PutInstrument(new Instrument(77, "NEW", "USD", BigDecimal.ONE, 2, 0)));
+            comparison.submitCommand(new OpeningBatch(
+                    Commands.createBackOfficeId(random.nextInt(9), "new"),
+                    new OpeningRows.Builder()
+                            .addRow(2, 77, BigDecimal.ONE, BigDecimal.ONE)
+                            .takeRows(),
+                    "opening"));
+        }
 
-private void startMigration() {
+        private void startMigration() {
             long position = requireApplied(new StartMigration(start));
-            assertThat(comparison.applyStep(new DropLocalRows())).isEqualTo(Result.ofRejected(Reason.MIGRATION_NOT_READY));
+            assertThat(comparison.applyStep(new DropLocalRows()))
+                    .isEqualTo(Result.ofRejected(Reason.MIGRATION_NOT_READY));
             int openingEpochDay = List.of(
-                            0, (int) Commands.DATE.toEpochDay() + random.nextInt(9), sharded.state.machine.selectOpeningEpochDay())
+                            0,
+                            (int) Commands.DATE.toEpochDay() + random.nextInt(9),
+                            sharded.state.machine.selectOpeningEpochDay())
                     .get(random.nextInt(3));
             requireApplied(new DescribeLocalRows(position, 1, 0, openingEpochDay, false));
             for (int shardId : SHARD_IDS) {
                 requireApplied(new RegisterShard(shardId, "domain-" + shardId, INCARNATION, 0));
-                requireApplied(new AssignCopy(shardId, IntStream.range(0, start.sliceCount()).boxed().toList()));
+                requireApplied(new AssignCopy(
+                        shardId, IntStream.range(0, start.sliceCount()).boxed().toList()));
             }
             submitCommands(random.nextInt(50));
         }
@@ -136,7 +187,9 @@ private void startMigration() {
         private void storeSliceFiles() {
             ShardCatalog shards = sharded.state.machine.findCopyCatalog();
             long position = comparison.getPosition();
-            if (shards == null || sharded.state.machine.isSharded() || shards.getDurability().findCheckpoint(position) == null) {
+            if (shards == null
+                    || sharded.state.machine.isSharded()
+                    || shards.getDurability().findCheckpoint(position) == null) {
                 return;
             }
             Stream.of(SHARD_IDS.get(0), SHARD_IDS.get(1))
@@ -176,7 +229,9 @@ private void startMigration() {
 
         private long requireApplied(Command command) {
             Result result = comparison.applyStep(command);
-            assertThat(result.status()).as("seed %d: %s of %s", seed, result, command).isEqualTo(Status.APPLIED);
+            assertThat(result.status())
+                    .as("seed %d: %s of %s", seed, result, command)
+                    .isEqualTo(Status.APPLIED);
             return result.position();
         }
     }

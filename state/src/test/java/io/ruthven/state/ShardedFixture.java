@@ -1,15 +1,8 @@
 package io.ruthven.state;
 
-import io.ruthven.protocol.slice.SliceFile;
-import io.ruthven.protocol.command.FileReport;
-import java.util.UUID;
-import java.util.stream.IntStream;
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import java.io.ByteArrayInputStream;
-import java.io.InputStream;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Command;
+import io.ruthven.protocol.command.FileReport;
 import io.ruthven.protocol.command.ReleaseRows;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.ResumeClient;
@@ -23,6 +16,7 @@ import io.ruthven.protocol.cut.AccountEntry;
 import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.feed.ChangeSink;
 import io.ruthven.protocol.feed.RoutingSink;
+import io.ruthven.protocol.slice.SliceFile;
 import io.ruthven.protocol.slice.Slices;
 import io.ruthven.rows.position.Balance;
 import io.ruthven.rows.position.PagePool;
@@ -34,11 +28,17 @@ import io.ruthven.state.feed.ChangeExtractor;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryRecord;
 import io.ruthven.state.history.PartCursor;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.IntStream;
 
 /** A sharded state machine, with copies of its slices that follow its history as those of a shard server do. */
 final class ShardedFixture {
@@ -48,41 +48,48 @@ final class ShardedFixture {
     private long extractedPosition;
 
     ShardedFixture(StartSharding start) {
-this(new StateFixture(StateMachine.VERSION, start), start.sliceCount());
-}
+        this(new StateFixture(StateMachine.VERSION, start), start.sliceCount());
+    }
 
-/** If {@code state} is unsharded, the slices are valid only after {@link #splitCheckpoint}. */
-ShardedFixture(StateFixture state, int sliceCount) {
-this.state = state;
-slices = new Slice[sliceCount];
+    /** If {@code state} is unsharded, the slices are valid only after {@link #splitCheckpoint}. */
+    ShardedFixture(StateFixture state, int sliceCount) {
+        this.state = state;
+        slices = new Slice[sliceCount];
         PagePool pool = new PagePool();
         Arrays.setAll(slices, slice -> new Slice(pool));
     }
 
     /** Replaces the slices by those of the checkpoint that the last command took. */
-void splitCheckpoint() {
-extractedPosition = state.machine.getPosition();
-InputStream input = new ByteArrayInputStream(state.checkpoints.get(extractedPosition));
-try {
-StateSnapshot.readSplitter(input, slices.length)
-.loadSlices(input, IntStream.range(0, slices.length).boxed().toList(), new PagePool())
-.forEach((slice, contents) -> slices[slice] = contents);
-} catch (IOException e) {
-throw new UncheckedIOException(e);
-}
-}
+    void splitCheckpoint() {
+        extractedPosition = state.machine.getPosition();
+        InputStream input = new ByteArrayInputStream(state.checkpoints.get(extractedPosition));
+        try {
+            StateSnapshot.readSplitter(input, slices.length)
+                    .loadSlices(input, IntStream.range(0, slices.length).boxed().toList(), new PagePool())
+                    .forEach((slice, contents) -> slices[slice] = contents);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
 
-/** Returns the reports of a server on the files of the slice checkpoint that the last command took. */
-List<FileReport> createFileReports(int shardId, UUID incarnation) {
-listRows();
-return IntStream.range(0, slices.length).mapToObj(slice -> {
-try (SliceSnapshot snapshot = slices[slice].takeSnapshot()) {
-return new FileReport(extractedPosition, shardId, incarnation, List.of(new SliceFile(slice, 1, 0, slices[slice].getSummary())), snapshot.getChangeDigest());
-}
-}).toList();
-}
+    /** Returns the reports of a server on the files of the slice checkpoint that the last command took. */
+    List<FileReport> createFileReports(int shardId, UUID incarnation) {
+        listRows();
+        return IntStream.range(0, slices.length)
+                .mapToObj(slice -> {
+                    try (SliceSnapshot snapshot = slices[slice].takeSnapshot()) {
+                        return new FileReport(
+                                extractedPosition,
+                                shardId,
+                                incarnation,
+                                List.of(new SliceFile(slice, 1, 0, slices[slice].getSummary())),
+                                snapshot.getChangeDigest());
+                    }
+                })
+                .toList();
+    }
 
-/** Applies a command without a principal, as the leader logs its own. */
+    /** Applies a command without a principal, as the leader logs its own. */
     Result applyInternal(Command command) {
         return state.applyBytes(command.toBytes(), "").get(0);
     }

@@ -1,9 +1,5 @@
 package io.ruthven.state;
 
-import io.ruthven.protocol.command.MigrationCommand;
-import io.ruthven.protocol.command.StartMigration;
-import io.ruthven.protocol.command.DropLocalRows;
-import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ruthven.protocol.ByteWriter;
@@ -14,6 +10,8 @@ import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.CreatePastCut;
 import io.ruthven.protocol.command.DeleteHistory;
+import io.ruthven.protocol.command.DropLocalRows;
+import io.ruthven.protocol.command.MigrationCommand;
 import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.ReleaseRows;
@@ -23,6 +21,7 @@ import io.ruthven.protocol.command.RowValue;
 import io.ruthven.protocol.command.RowValues;
 import io.ruthven.protocol.command.RowValues.Progress;
 import io.ruthven.protocol.command.StagingCommand;
+import io.ruthven.protocol.command.StartMigration;
 import io.ruthven.protocol.command.StartSharding;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.command.WatchCommand;
@@ -43,6 +42,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,23 +83,35 @@ final class TopologyComparison {
     private final PlanDriver plans;
     private final boolean stagesActions;
     private int lastClosedEpochDay;
-private Runnable checkpointListener = () -> {};
+    private Runnable checkpointListener = () -> {};
 
     /** {@code outcomes} receives each command type with what happened to it. */
     TopologyComparison(int seed, StartSharding start, boolean stagesActions, Set<String> outcomes) {
-this(seed, () -> new StateFixture(StateMachine.VERSION, new AdvanceLogTime()), () -> new StateFixture(StateMachine.VERSION, start), start.sliceCount(), stagesActions, outcomes);
-}
+        this(
+                seed,
+                () -> new StateFixture(StateMachine.VERSION, new AdvanceLogTime()),
+                () -> new StateFixture(StateMachine.VERSION, start),
+                start.sliceCount(),
+                stagesActions,
+                outcomes);
+    }
 
-/** Both suppliers return machines at the same position. */
-TopologyComparison(int seed, Supplier<StateFixture> unshardedStates, Supplier<StateFixture> shardedStates, int sliceCount, boolean stagesActions, Set<String> outcomes) {
-unsharded = unshardedStates.get();
-unshardedWithPlans = unshardedStates.get();
-this.stagesActions = stagesActions;
+    /** Both suppliers return machines at the same position. */
+    TopologyComparison(
+            int seed,
+            Supplier<StateFixture> unshardedStates,
+            Supplier<StateFixture> shardedStates,
+            int sliceCount,
+            boolean stagesActions,
+            Set<String> outcomes) {
+        unsharded = unshardedStates.get();
+        unshardedWithPlans = unshardedStates.get();
+        this.stagesActions = stagesActions;
         this.seed = seed;
         this.random = new SplittableRandom(seed);
         this.outcomes = outcomes;
         sharded = new ShardedFixture(shardedStates.get(), sliceCount);
-restored = shardedStates.get();
+        restored = shardedStates.get();
         plans = new PlanDriver(sharded, unsharded, random, this::applyInternal);
     }
 
@@ -110,8 +122,8 @@ restored = shardedStates.get();
     void submitCommand(Command command) {
         outcomes.add(command.getType() + " submitted");
         if (!sharded.state.machine.isSharded() && (command instanceof CreateCut || command instanceof PinEndOfDay)) {
-tryCommand(new Lease(command));
-} else if (command instanceof CreateCut cut) {
+            tryCommand(new Lease(command));
+        } else if (command instanceof CreateCut cut) {
             tryCommand(new Lease(new CreateCut(cut.requestId(), cut.marksVersion(), CutRoot.FORMAT_VERSION)));
         } else if (command instanceof PinEndOfDay pin) {
             tryCommand(new Lease(new PinEndOfDay(
@@ -123,7 +135,9 @@ tryCommand(new Lease(command));
                     pin.confirmed())));
         } else if (command instanceof CreatePastCut cut) {
             tryCommand(new Lease(new CreatePastCut(cut.requestId(), cut.position(), true)));
-        } else if (stagesActions && hasSlices() && command.getType().mayChangeManyRows()
+        } else if (stagesActions
+                && hasSlices()
+                && command.getType().mayChangeManyRows()
                 && !plans.isPlanning()
                 && plans.tryStartPlan(command)) {
             outcomes.add(command.getType() + " staged");
@@ -149,31 +163,31 @@ tryCommand(new Lease(command));
     }
 
     ShardedFixture getSharded() {
-return sharded;
-}
+        return sharded;
+    }
 
-StateFixture getUnsharded() {
-return unsharded;
-}
+    StateFixture getUnsharded() {
+        return unsharded;
+    }
 
-/** {@code listener} runs after each command that took a checkpoint. */
-void setCheckpointListener(Runnable listener) {
-checkpointListener = listener;
-}
+    /** {@code listener} runs after each command that took a checkpoint. */
+    void setCheckpointListener(Runnable listener) {
+        checkpointListener = listener;
+    }
 
-/** Applies a command that reads no row. A staged plan does not outlive a change of the topology. */
-Result applyStep(Command command) {
-if (plans.isPlanning() && command instanceof DropLocalRows) {
-commitPlan();
-}
-return tryCommand(new Lease(command));
-}
+    /** Applies a command that reads no row. A staged plan does not outlive a change of the topology. */
+    Result applyStep(Command command) {
+        if (plans.isPlanning() && command instanceof DropLocalRows) {
+            commitPlan();
+        }
+        return tryCommand(new Lease(command));
+    }
 
-private boolean hasSlices() {
-return sharded.state.machine.findCopyCatalog() != null;
-}
+    private boolean hasSlices() {
+        return sharded.state.machine.findCopyCatalog() != null;
+    }
 
-void finish() {
+    void finish() {
         if (plans.isPlanning()) {
             commitPlan();
         }
@@ -187,7 +201,10 @@ void finish() {
         ChangeDigests digests = new ChangeDigests();
         ChangeExtractor extractor = new ChangeExtractor();
         FillHistory.scanRecords(
-                sharded.state.history, sharded.state.machine.findShardCatalog().getStartPosition(), getPosition(), record -> extractor.extractChanges(record, digests));
+                sharded.state.history,
+                sharded.state.machine.findShardCatalog().getStartPosition(),
+                getPosition(),
+                record -> extractor.extractChanges(record, digests));
         assertThat(sharded.state.machine.findShardCatalog().getChangeDigests().getSliceDigest(0, 1))
                 .as("seed %d", seed)
                 .isEqualTo(digests.getSliceDigest(0, 1));
@@ -227,12 +244,12 @@ void finish() {
         lastClosedEpochDay =
                 (int) sharded.state.machine.getSummary().firstOpenDate().toEpochDay() - 1;
         if (command instanceof StartMigration && result.status() == Status.APPLIED) {
-sharded.splitCheckpoint();
-}
-if (hasSlices()) {
-compareRows();
-}
-if (sharded.state.checkpoints.containsKey(getPosition())) {
+            sharded.splitCheckpoint();
+        }
+        if (hasSlices()) {
+            compareRows();
+        }
+        if (sharded.state.checkpoints.containsKey(getPosition())) {
             applyRestoredBatch();
             assertThat(restored.checkpoints.get(getPosition()))
                     .as("seed %d", seed)
@@ -244,9 +261,9 @@ if (sharded.state.checkpoints.containsKey(getPosition())) {
                         .isEqualTo(unsharded.checkpoints.get(getPosition()));
             }
             beginEntry();
-checkpointListener.run();
-}
-return result;
+            checkpointListener.run();
+        }
+        return result;
     }
 
     private void deferCommand(Lease lease) {
@@ -260,11 +277,16 @@ return result;
 
     /** The records are the change stream. */
     private void compareResult(Command command, Result result) {
-        if ((command instanceof CheckpointSlices || (command instanceof MigrationCommand && command.getType().takesCheckpoint())) && result.status() == Status.APPLIED) {
+        if ((command instanceof CheckpointSlices
+                        || (command instanceof MigrationCommand
+                                && command.getType().takesCheckpoint()))
+                && result.status() == Status.APPLIED) {
             assertThat(applyUnsharded(new Checkpoint()).status()).isEqualTo(Status.APPLIED);
             return;
         }
-        if (result.reason() == Reason.UNSUPPORTED_WHEN_SHARDED || command instanceof StartSharding || command instanceof MigrationCommand) {
+        if (result.reason() == Reason.UNSUPPORTED_WHEN_SHARDED
+                || command instanceof StartSharding
+                || command instanceof MigrationCommand) {
             skipUnshardedPosition();
             return;
         }
@@ -315,9 +337,9 @@ return result;
     }
 
     private void renewAllowance() {
-if (!sharded.state.machine.isSharded()) {
-return;
-}
+        if (!sharded.state.machine.isSharded()) {
+            return;
+        }
         RowCatalog catalog = sharded.state.machine.getWatches().getCatalog();
         int slice = random.nextInt(catalog.getSliceCount());
         if (catalog.getAllowances().isRenewalDue(slice) && random.nextInt(4) == 0) {

@@ -35,23 +35,24 @@ public record SliceStatus(
         List<Integer> drainedIds,
         List<CopyState> copies,
         List<Checkpoint> checkpoints,
-        List<PastCut> pastCuts, Origin origin) {
-/**
- * Where the slices begin: empty at position 0, or in the voters' checkpoint at the start of a migration.
- *
- * @param checkpointSize 0 without a migration, and until the leader has logged that checkpoint
- * @param firstShardedPosition the voters render the cuts below it; {@link Long#MAX_VALUE} during a migration
- */
-public record Origin(Watermark watermark, long checkpointSize, long checkpointChecksum, long firstShardedPosition) {
-private void encode(ByteWriter writer) {
-watermark.encode(writer);
-writer.writeVarLong(checkpointSize).writeLong(checkpointChecksum).writeVarLong(firstShardedPosition);
-}
+        List<PastCut> pastCuts,
+        Origin origin) {
+    /**
+     * Where the slices begin: empty at position 0, or in the voters' checkpoint at the start of a migration.
+     *
+     * @param checkpointSize 0 without a migration, and until the leader has logged that checkpoint
+     * @param firstShardedPosition the voters render the cuts below it; {@link Long#MAX_VALUE} during a migration
+     */
+    public record Origin(Watermark watermark, long checkpointSize, long checkpointChecksum, long firstShardedPosition) {
+        private void encode(ByteWriter writer) {
+            watermark.encode(writer);
+            writer.writeVarLong(checkpointSize).writeLong(checkpointChecksum).writeVarLong(firstShardedPosition);
+        }
 
-private static Origin decode(ByteReader reader) {
-return new Origin(Watermark.decode(reader), reader.readVarLong(), reader.readLong(), reader.readVarLong());
-}
-}
+        private static Origin decode(ByteReader reader) {
+            return new Origin(Watermark.decode(reader), reader.readVarLong(), reader.readLong(), reader.readVarLong());
+        }
+    }
 
     /** {@code slices} are the server's unconfirmed ones. */
     public record PastCut(long position, List<Integer> slices) {
@@ -103,7 +104,7 @@ return new Origin(Watermark.decode(reader), reader.readVarLong(), reader.readLon
         writer.writeList(drainedIds, (shardId, output) -> output.writeByte(shardId));
         writer.writeList(copies, CopyState::encode).writeList(checkpoints, Checkpoint::encode);
         writer.writeList(pastCuts, PastCut::encode);
-origin.encode(writer);
+        origin.encode(writer);
     }
 
     public static SliceStatus decode(ByteReader reader) {
@@ -118,6 +119,7 @@ origin.encode(writer);
                 reader.readList(ByteReader::readUnsignedByte),
                 reader.readList(CopyState::decode),
                 reader.readList(Checkpoint::decode),
-                reader.readList(PastCut::decode), Origin.decode(reader));
+                reader.readList(PastCut::decode),
+                Origin.decode(reader));
     }
 }

@@ -78,11 +78,11 @@ public final class AttributeTables {
     }
 
     /** Keeps the names of the accounts' attributes, but not their values. */
-public AttributeTables withoutAccounts() {
-return new AttributeTables(names, NO_ENTRIES, instruments);
-}
+    public AttributeTables withoutAccounts() {
+        return new AttributeTables(names, NO_ENTRIES, instruments);
+    }
 
-PackedMap<Entry> getEntries(AttributeOwner owner) {
+    PackedMap<Entry> getEntries(AttributeOwner owner) {
         return owner == AttributeOwner.ACCOUNT ? accounts : instruments;
     }
 

@@ -10,8 +10,8 @@ import io.ruthven.rows.position.UnscaledRows;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Collection;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
@@ -27,9 +27,9 @@ import org.jspecify.annotations.Nullable;
 public record CheckpointSplitter(
         int sliceCount, Collection<Account> accounts, AttributeTables attributes, IntUnaryOperator scalesByInstrument) {
     /** Returns only {@code slices}, by index, so that the caller bounds the memory. Their change digests start here. */
-    public SortedMap<Integer, Slice> loadSlices(InputStream checkpointRows, Collection<Integer> slices, PagePool pool)
-            throws IOException {
-        SortedMap<Integer, Slice> result = new TreeMap<>();
+    public NavigableMap<Integer, Slice> loadSlices(
+            InputStream checkpointRows, Collection<Integer> slices, PagePool pool) throws IOException {
+        NavigableMap<Integer, Slice> result = new TreeMap<>();
         slices.forEach(slice -> result.put(slice, new Slice(pool)));
         @Nullable
         Slice[] bySlice = IntStream.range(0, sliceCount).mapToObj(result::get).toArray(Slice[]::new);

@@ -77,7 +77,9 @@ final class MissingHistory {
 
     private static boolean hasStableSlices(StateMachine state, long position) {
         ShardCatalog shards = state.findShardCatalog();
-        return shards == null || position <= shards.getMigration().startPosition() || (shards.getDurability().canStartHistory(position)
+        return shards == null
+                || position <= shards.getMigration().startPosition()
+                || (shards.getDurability().canStartHistory(position)
                         && position <= shards.getDurability().getStablePosition());
     }
 

@@ -19,7 +19,7 @@ public interface CutHost {
     boolean isLeader();
 
     /** Returns whether the shard servers have the rows of the cut at {@code position}. */
-boolean isShardedAt(long position);
+    boolean isShardedAt(long position);
 
     /** Yields the term of {@code watermark} once this replica has applied it, and fails with a conflict if it names another. */
     CompletionStage<Long> awaitWatermark(Watermark watermark);

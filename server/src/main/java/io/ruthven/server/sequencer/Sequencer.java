@@ -1,6 +1,5 @@
 package io.ruthven.server.sequencer;
 
-import io.ruthven.server.sequencer.admission.MigrationSteps;
 import io.ruthven.client.transport.RequestConnection;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.consensus.RaftHost;
@@ -30,6 +29,7 @@ import io.ruthven.server.security.ClusterMembership;
 import io.ruthven.server.sequencer.admission.Admission;
 import io.ruthven.server.sequencer.admission.InternalCommandProposer;
 import io.ruthven.server.sequencer.admission.MarksRestorer;
+import io.ruthven.server.sequencer.admission.MigrationSteps;
 import io.ruthven.server.sequencer.admission.Proposals;
 import io.ruthven.server.sequencer.admission.ShardPressure;
 import io.ruthven.server.sequencer.admission.ShardedCutLimit;
@@ -146,18 +146,19 @@ public final class Sequencer {
                 new StagingEnvironment(
                         platform, environment.loop(), settings.sequencer().maxInlineRowCount()));
         Executor queryWorkers = platform.startWorkerPool("query", 2);
-internalCommands = new InternalCommandProposer(
+        internalCommands = new InternalCommandProposer(
                 raft,
                 environment.log(),
                 applier,
                 proposals,
                 settings.sequencer(),
                 environment.getShardTopology(),
-                new ShardMonitor(environment), new MigrationSteps(environment, store, queryWorkers),
+                new ShardMonitor(environment),
+                new MigrationSteps(environment, store, queryWorkers),
                 admission.getStager(),
                 platform);
         audit = new ChecksumAudit(raft, applier, environment.loop(), store::confirmCheckpoint);
-        
+
         marksRestorer = new MarksRestorer(raft, applier, proposals, store, environment.loop());
         cuts = new CutService(
                 environment.replicaId(),

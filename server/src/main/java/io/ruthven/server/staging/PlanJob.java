@@ -44,7 +44,7 @@ final class PlanJob {
     private final ReplicatedLog raft;
     private final StateMachine state;
     private final long term;
-private final boolean isSharded;
+    private final boolean isSharded;
     private final StagedPlan plan;
     private final PartProposer parts;
     private final long startNs;
@@ -78,7 +78,7 @@ private final boolean isSharded;
         this.raft = raft;
         this.state = state;
         term = raft.getTerm();
-isSharded = state.isSharded();
+        isSharded = state.isSharded();
         plan = state.createPlanFactory().createPlan(subject);
         plan.limitHeap(maxHeapBytes);
         parts = new PartProposer(raft, plan, environment.getPartBytes(), nowNs);

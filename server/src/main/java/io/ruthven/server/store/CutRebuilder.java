@@ -148,7 +148,7 @@ final class CutRebuilder {
         StateMachine live = state.stateMachine();
         CutCatalog cuts = live.getCuts();
         // The row count of a sharded cut is that of the shard servers.
-CompletableFuture<Long> rowCount = live.isShardedAt(position)
+        CompletableFuture<Long> rowCount = live.isShardedAt(position)
                 ? CompletableFuture.completedFuture(0L)
                 : live.getPositions()
                         .takeSnapshot()

@@ -1,9 +1,5 @@
 package io.ruthven.server.store;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.Optional;
-import io.ruthven.state.catalog.ShardCatalog;
 import io.ruthven.consensus.CheckpointMetadata;
 import io.ruthven.history.DiskFillHistory;
 import io.ruthven.protocol.command.RestoreMarks;
@@ -11,6 +7,7 @@ import io.ruthven.protocol.wire.Request;
 import io.ruthven.protocol.wire.Responder;
 import io.ruthven.rows.cut.CutSource;
 import io.ruthven.state.StateSnapshot;
+import io.ruthven.state.catalog.ShardCatalog;
 import io.ruthven.state.history.HistorySegment;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.DataDirectory;
@@ -19,8 +16,11 @@ import io.ruthven.storage.log.SegmentedLog;
 import io.ruthven.storage.sealed.SealedFileInfo;
 import io.ruthven.storage.sealed.SealedFileNames;
 import io.ruthven.storage.sealed.VerifiedDirectory;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -243,28 +243,32 @@ public final class StateStore {
 
     /** Thread-safe. */
     public void fetchFile(Request.FetchFile request, Responder responder) {
-if (request.name().equals(SealedFileNames.MIGRATION_CHECKPOINT)) {
-environment.sequencer().execute(() -> fetchMigrationCheckpoint(request, responder));
-} else {
-fileServer.fetchFile(request, responder);
-}
-}
+        if (request.name().equals(SealedFileNames.MIGRATION_CHECKPOINT)) {
+            environment.sequencer().execute(() -> fetchMigrationCheckpoint(request, responder));
+        } else {
+            fileServer.fetchFile(request, responder);
+        }
+    }
 
-private void fetchMigrationCheckpoint(Request.FetchFile request, Responder responder) {
-ShardCatalog shards = current == null ? null : current.stateMachine().findCopyCatalog();
-String name = CheckpointFiles.formatName(shards == null ? 0 : shards.getMigration().startPosition());
-fileServer.fetchFile(new Request.FetchFile(name, request.offset(), request.length()), responder);
-}
+    private void fetchMigrationCheckpoint(Request.FetchFile request, Responder responder) {
+        ShardCatalog shards = current == null ? null : current.stateMachine().findCopyCatalog();
+        String name = CheckpointFiles.formatName(
+                shards == null ? 0 : shards.getMigration().startPosition());
+        fileServer.fetchFile(new Request.FetchFile(name, request.offset(), request.length()), responder);
+    }
 
-/** Identifies the file of a retained checkpoint. The result is empty until that is written. Thread-safe. */
-public CompletableFuture<Optional<SealedFileInfo>> findCheckpointFile(long position) {
-return CompletableFuture.supplyAsync(() -> Optional.ofNullable(environment.directory().findExpectedFile(CheckpointFiles.formatName(position))), fileServer.executor());
-}
+    /** Identifies the file of a retained checkpoint. The result is empty until that is written. Thread-safe. */
+    public CompletableFuture<Optional<SealedFileInfo>> findCheckpointFile(long position) {
+        return CompletableFuture.supplyAsync(
+                () -> Optional.ofNullable(
+                        environment.directory().findExpectedFile(CheckpointFiles.formatName(position))),
+                fileServer.executor());
+    }
 
-/** Advances {@code input} from the start of a checkpoint file to its {@link StateSnapshot}. */
-public static void skipToSnapshot(InputStream input) throws IOException {
-CheckpointFiles.readHeader(input);
-}
+    /** Advances {@code input} from the start of a checkpoint file to its {@link StateSnapshot}. */
+    public static void skipToSnapshot(InputStream input) throws IOException {
+        CheckpointFiles.readHeader(input);
+    }
 
     /** Returns the recently measured free space of the disk. Thread-safe. */
     public long getFreeBytes() {

@@ -49,11 +49,14 @@ public record SliceFileName(long position, long term, int slice) implements Comp
     /**
      * Returns whether the log lacks this checkpoint, by a {@code status} that has probed its position. The log lists every
      * checkpoint from the stable position on, which also shows a rollback that has reused the term. A file from
- * before the origin belongs to an abandoned migration.
+     * before the origin belongs to an abandoned migration.
      */
     public boolean isForeign(SliceStatus status) {
         return status.probedTerm() != term
-                || (position >= Math.max(status.stablePosition(), status.origin().watermark().position())
+                || (position
+                                >= Math.max(
+                                        status.stablePosition(),
+                                        status.origin().watermark().position())
                         && status.checkpoints().stream().noneMatch(checkpoint -> checkpoint.getPosition() == position));
     }
 

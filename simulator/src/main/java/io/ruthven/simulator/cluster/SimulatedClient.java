@@ -257,7 +257,8 @@ public final class SimulatedClient {
                         throw new AssertionError("cut " + cut.getPosition() + " was requested after position "
                                 + minPosition + " was acknowledged");
                     }
-                    checker.checkCut(cluster.getModel().findCutPosition(requestId), getExpectedSlices(slices, cut), cut);
+                    checker.checkCut(
+                            cluster.getModel().findCutPosition(requestId), getExpectedSlices(slices, cut), cut);
                 });
     }
 
@@ -270,15 +271,15 @@ public final class SimulatedClient {
     }
 
     /** A whole cut from before the end of a migration has one slice. */
-private SliceRange getExpectedSlices(SliceRange requested, Cut cut) {
-boolean isUnknown = cluster.hasMigration() && cluster.getFirstShardedPosition() == Long.MAX_VALUE;
-if (isUnknown && cut.hasAllSlices()) {
-return cut.getSlices();
-}
-return cut.getPosition() < cluster.getFirstShardedPosition() ? SliceRange.ofAll(1) : requested;
-}
+    private SliceRange getExpectedSlices(SliceRange requested, Cut cut) {
+        boolean isUnknown = cluster.hasMigration() && cluster.getFirstShardedPosition() == Long.MAX_VALUE;
+        if (isUnknown && cut.hasAllSlices()) {
+            return cut.getSlices();
+        }
+        return cut.getPosition() < cluster.getFirstShardedPosition() ? SliceRange.ofAll(1) : requested;
+    }
 
-private SliceRange getAllSlices() {
+    private SliceRange getAllSlices() {
         return SliceRange.ofAll(cluster.getTopology().sliceCount());
     }
 

@@ -1,6 +1,5 @@
 package io.ruthven.simulator.cluster;
 
-import java.util.IdentityHashMap;
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.config.ClusterConfig;
@@ -33,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -69,8 +69,8 @@ public final class SimulatedCluster {
     private final List<SimulatedReplica> learners = new ArrayList<>();
     private final VoterRoster roster = new VoterRoster(replicas, learners, addresses, learnerAddresses);
     private final boolean isShardedFromStart;
-private ShardTopology topology;
-private long firstShardedPosition;
+    private ShardTopology topology;
+    private long firstShardedPosition;
     private final List<SimulatedShardServer> shards = new ArrayList<>();
     private PrincipalRegistry principals = PrincipalRegistry.EMPTY.withToken(
             new Principal(CLIENT_PRINCIPAL, Role.ADMINISTRATOR), new Token(CLIENT_PRINCIPAL));
@@ -95,8 +95,8 @@ private long firstShardedPosition;
             int checkpointCommandCount,
             ShardTopology topology) {
         isShardedFromStart = !topology.shards().isEmpty();
-this.topology = topology;
-this.scheduler = scheduler;
+        this.topology = topology;
+        this.scheduler = scheduler;
         this.raftSettings = raftSettings;
         this.checkpointCommandCount = checkpointCommandCount;
         trace = new Trace(scheduler);
@@ -110,30 +110,30 @@ this.scheduler = scheduler;
         }
         addresses.keySet().forEach(id -> replicas.add(new SimulatedReplica(this, id)));
         startShardServers();
-}
+    }
 
-/** Starts the servers of a migration. Every running process reloads its configuration. */
-public void addShardServers(ShardTopology added) {
-topology = added;
-firstShardedPosition = Long.MAX_VALUE;
-startShardServers();
-}
+    /** Starts the servers of a migration. Every running process reloads its configuration. */
+    public void addShardServers(ShardTopology added) {
+        topology = added;
+        firstShardedPosition = Long.MAX_VALUE;
+        startShardServers();
+    }
 
-public void recordDrop(long position) {
-firstShardedPosition = position;
-}
+    public void recordDrop(long position) {
+        firstShardedPosition = position;
+    }
 
-/** Returns the position from which every cut is known to have the slices of {@link #getTopology}. */
-public long getFirstShardedPosition() {
-return firstShardedPosition;
-}
+    /** Returns the position from which every cut is known to have the slices of {@link #getTopology}. */
+    public long getFirstShardedPosition() {
+        return firstShardedPosition;
+    }
 
-boolean hasMigration() {
-return isSharded() && !isShardedFromStart;
-}
+    boolean hasMigration() {
+        return isSharded() && !isShardedFromStart;
+    }
 
-private void startShardServers() {
-for (ShardAddress shard : topology.shards()) {
+    private void startShardServers() {
+        for (ShardAddress shard : topology.shards()) {
             Principal principal = Principal.ofShard(shard.getId());
             principals = principals.withToken(principal, new Token(principal.name()));
             shards.add(new SimulatedShardServer(this, shard));
@@ -362,7 +362,9 @@ for (ShardAddress shard : topology.shards()) {
     ClusterConfig createConfig(String principalName) {
         ClusterProperties properties = roster.createProperties(topology);
         Map<ShardTopology, ClusterProperties> reloaded = new IdentityHashMap<>();
-return ClusterConfig.of(() -> reloaded.computeIfAbsent(topology, current -> VoterRoster.replaceTopology(properties, current)), new Token(principalName));
+        return ClusterConfig.of(
+                () -> reloaded.computeIfAbsent(topology, current -> VoterRoster.replaceTopology(properties, current)),
+                new Token(principalName));
     }
 
     ReplicaSettings createSettings() {

@@ -39,7 +39,7 @@ public final class SimulatedShardServer {
     private ShardDisk oldDisk;
 
     private SimulatedProcess process;
-private boolean mayBeAbandoned;
+    private boolean mayBeAbandoned;
 
     /** A second process with this ID, which started before {@link #process}. */
     private @Nullable SimulatedProcess predecessor;
@@ -92,11 +92,11 @@ private boolean mayBeAbandoned;
     }
 
     /** While this is set, the server may stop because the log has forgotten its registration. */
-public void setMayBeAbandoned(boolean mayBeAbandoned) {
-this.mayBeAbandoned = mayBeAbandoned;
-}
+    public void setMayBeAbandoned(boolean mayBeAbandoned) {
+        this.mayBeAbandoned = mayBeAbandoned;
+    }
 
-public boolean hasTwoProcesses() {
+    public boolean hasTwoProcesses() {
         return predecessor != null && predecessor.isRunning() && process.isRunning();
     }
 
@@ -204,11 +204,11 @@ public boolean hasTwoProcesses() {
     private void onFatalError(RuntimeException failure) {
         cluster.getTrace().printEvent(() -> getHost() + " halts: " + failure);
         String type = failure.getClass().getSimpleName();
-boolean isSuperseded = type.equals("SupersededException");
-if (mayBeAbandoned && (isSuperseded || type.equals("MigrationAbandonedException"))) {
-return;
-}
-if (predecessor == null || !isSuperseded) {
+        boolean isSuperseded = type.equals("SupersededException");
+        if (mayBeAbandoned && (isSuperseded || type.equals("MigrationAbandonedException"))) {
+            return;
+        }
+        if (predecessor == null || !isSuperseded) {
             throw new AssertionError("a shard server crashed: " + failure, failure);
         }
         cluster.getTrace().countEvent(ShardCounter.SHARD_SUPERSEDED);

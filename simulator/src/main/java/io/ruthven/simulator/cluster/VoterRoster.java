@@ -108,10 +108,11 @@ public final class VoterRoster {
     }
 
     static ClusterProperties replaceTopology(ClusterProperties properties, ShardTopology topology) {
-return new ClusterProperties(properties.replicas(), properties.learners(), topology, false, null, "", "", Map.of());
-}
+        return new ClusterProperties(
+                properties.replicas(), properties.learners(), topology, false, null, "", "", Map.of());
+    }
 
-/** Returns the highest index that any replica has applied. */
+    /** Returns the highest index that any replica has applied. */
     public long getCommittedIndex() {
         return committedIndex;
     }

@@ -1,6 +1,5 @@
 package io.ruthven.simulator.model;
 
-import io.ruthven.protocol.command.DropLocalRows;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.AdvanceLogTime;
 import io.ruthven.protocol.command.Booking;
@@ -13,6 +12,7 @@ import io.ruthven.protocol.command.CreateCut;
 import io.ruthven.protocol.command.CreatePastCut;
 import io.ruthven.protocol.command.DeleteHistory;
 import io.ruthven.protocol.command.DismissPending;
+import io.ruthven.protocol.command.DropLocalRows;
 import io.ruthven.protocol.command.Feature;
 import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.FreezeDates;
@@ -310,7 +310,7 @@ public final class ReferenceModel {
                 bookingModel.ignoreAttempts();
             }
         } else if (command instanceof StartSharding || command instanceof DropLocalRows) {
-// The model does not know whether a drop applies, so any attempt permits deferrals.
+            // The model does not know whether a drop applies, so any attempt permits deferrals.
             book.isSharded = true;
         } else if (command instanceof RestoreMarks fragment && fragment.isLast()) {
             marks.loadVersion(fragment.version());

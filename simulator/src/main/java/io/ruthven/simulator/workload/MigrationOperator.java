@@ -1,18 +1,19 @@
 package io.ruthven.simulator.workload;
 
-import java.util.SplittableRandom;
 import io.ruthven.client.ClientSettings;
-import io.ruthven.simulator.trace.MigrationCounter;
-import io.ruthven.protocol.command.Status;
-import io.ruthven.protocol.command.Reason;
-import io.ruthven.protocol.command.Result;
+import io.ruthven.client.RuthvenClient;
+import io.ruthven.protocol.command.AbandonMigration;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.DropLocalRows;
-import io.ruthven.protocol.command.AbandonMigration;
-import io.ruthven.protocol.command.StartSharding;
+import io.ruthven.protocol.command.Reason;
+import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.StartMigration;
-import io.ruthven.client.RuthvenClient;
+import io.ruthven.protocol.command.StartSharding;
+import io.ruthven.protocol.command.Status;
 import io.ruthven.simulator.cluster.SimulatedCluster;
+import io.ruthven.simulator.trace.MigrationCounter;
+import java.util.SplittableRandom;
+
 /** Starts a migration, abandons it perhaps once, and requests the drop until it applies, whatever the status says. */
 public final class MigrationOperator {
     private static final long STEP_INTERVAL_NS = 150_000_000;
@@ -35,7 +36,8 @@ public final class MigrationOperator {
 
     public void start() {
         // An abandoned migration with another slice count leaves files that the next one must not use.
-        int sliceCount = Math.max(StartMigration.MIN_SLICE_COUNT, start.sharding().sliceCount() / 2);
+        int sliceCount =
+                Math.max(StartMigration.MIN_SLICE_COUNT, start.sharding().sliceCount() / 2);
         submitStep(isAbandonmentDue ? new StartMigration(sliceCount) : start);
     }
 

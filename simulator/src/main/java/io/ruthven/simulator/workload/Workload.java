@@ -155,7 +155,10 @@ public final class Workload {
                     Stream.generate(generator::createBooking)
                             .limit(random.nextInt(30))
                             .toList());
-        } else if (percentile >= 80 && percentile < 88 && cluster.isSharded() && cluster.getFirstShardedPosition() != Long.MAX_VALUE) {
+        } else if (percentile >= 80
+                && percentile < 88
+                && cluster.isSharded()
+                && cluster.getFirstShardedPosition() != Long.MAX_VALUE) {
             requestSlices(client);
         } else if (percentile >= 72 && percentile < 80 && cluster.isSharded()) {
             readAcrossSlices(client);
@@ -181,8 +184,10 @@ public final class Workload {
 
     /** Fetches some slices of a recent cut, or lets two workers request slices of one new cut. */
     private void requestSlices(SimulatedClient client) {
-        List<Long> positions = cluster.getModel().getCutPositions().stream().filter(position -> position >= cluster.getFirstShardedPosition()).toList();
-if (!positions.isEmpty() && random.nextBoolean()) {
+        List<Long> positions = cluster.getModel().getCutPositions().stream()
+                .filter(position -> position >= cluster.getFirstShardedPosition())
+                .toList();
+        if (!positions.isEmpty() && random.nextBoolean()) {
             int age = random.nextInt(Math.min(positions.size(), 2 * SimulatedShardServer.MIN_KEPT_CUT_COUNT));
             client.fetchCut(positions.get(positions.size() - 1 - age), drawSlices());
             return;
@@ -287,11 +292,11 @@ if (!positions.isEmpty() && random.nextBoolean()) {
     }
 
     /** Keeps the history from now on, so that any fault of the shard servers' disks can be repaired. */
-public void disableHistoryDeletion() {
-closesDates = false;
-}
+    public void disableHistoryDeletion() {
+        closesDates = false;
+    }
 
-private void startAdministration(SimulatedClient client) {
+    private void startAdministration(SimulatedClient client) {
         switch (random.nextInt(13)) {
             case 0, 1 -> generator.createMarks().forEach(client::submitCommand);
             case 2 -> client.submitCommand(random.nextInt(5) == 0 ? new SetRetention(1) : new Checkpoint());

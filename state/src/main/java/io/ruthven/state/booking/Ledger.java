@@ -1,6 +1,5 @@
 package io.ruthven.state.booking;
 
-import io.ruthven.state.catalog.ShardCatalog;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.BackOfficeBooking;
 import io.ruthven.protocol.command.BookedAction;
@@ -48,6 +47,7 @@ import io.ruthven.state.booking.trade.TradeRules;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.ClosedDates;
 import io.ruthven.state.catalog.PendingAmendments;
+import io.ruthven.state.catalog.ShardCatalog;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.PreloadedRecords;
 import io.ruthven.state.legacy.TradeDateRepair;
@@ -213,17 +213,17 @@ public final class Ledger {
     }
 
     /** Does {@link OverflowGuard#dropLocalRows}. */
-public void dropLocalRows(ShardCatalog shards, int minOpeningEpochDay) {
-context.book().dropLocalRows(shards, minOpeningEpochDay);
-raiseSplitBoundaries(context.book(), catalogs);
-}
+    public void dropLocalRows(ShardCatalog shards, int minOpeningEpochDay) {
+        context.book().dropLocalRows(shards, minOpeningEpochDay);
+        raiseSplitBoundaries(context.book(), catalogs);
+    }
 
-/** Does {@link OverflowGuard#getMaxOpeningEpochDay}. */
-public int getMaxOpeningEpochDay() {
-return context.book().getMaxOpeningEpochDay();
-}
+    /** Does {@link OverflowGuard#getMaxOpeningEpochDay}. */
+    public int getMaxOpeningEpochDay() {
+        return context.book().getMaxOpeningEpochDay();
+    }
 
-/** Derives the state that version 1 did not keep. Its rows count as changed on the latest date with a booking. */
+    /** Derives the state that version 1 did not keep. Its rows count as changed on the latest date with a booking. */
     public void activateVersion2() {
         NavigableMap<Integer, Long> firstPositions = context.counters().getFirstPositions();
         context.positions().setLastTradeDates(firstPositions.isEmpty() ? 0 : firstPositions.lastKey());
@@ -385,12 +385,12 @@ return context.book().getMaxOpeningEpochDay();
     }
 
     private static void raiseSplitBoundaries(OverflowGuard book, Catalogs catalogs) {
-for (BookedAction<Split> split : catalogs.getReference().getActions().getAllSplits()) {
-book.raiseBoundaryDate(split.action().instrumentId(), split.getEpochDay());
-}
-}
+        for (BookedAction<Split> split : catalogs.getReference().getActions().getAllSplits()) {
+            book.raiseBoundaryDate(split.action().instrumentId(), split.getEpochDay());
+        }
+    }
 
-private Result applyAliasedGroup(Group group, AliasRules rules, String principal) {
+    private Result applyAliasedGroup(Group group, AliasRules rules, String principal) {
         if (!catalogs.getLog().allowsAliases() || rules.contradictsRecipe(catalogs.getSources())) {
             context.recorder().recordCommand(group, Result.ofRejected(Reason.FORBIDDEN), principal);
             return Result.ofRejected(Reason.ID_RECIPE_DIFFERS);

@@ -103,38 +103,38 @@ public final class Catalogs {
 
     /** Returns null while the voters hold the rows. */
     public @Nullable ShardCatalog findShards() {
-return shards == null || shards.getMigration().isInProgress() ? null : shards;
-}
+        return shards == null || shards.getMigration().isInProgress() ? null : shards;
+    }
 
-/** Like {@link #findShards}, and includes a migration, during which both the voters and the shard servers hold the rows. */
-public @Nullable ShardCatalog findCopies() {
-return shards;
-}
+    /** Like {@link #findShards}, and includes a migration, during which both the voters and the shard servers hold the rows. */
+    public @Nullable ShardCatalog findCopies() {
+        return shards;
+    }
 
-/** Returns whether the cut at {@code position} is one of the shard servers. */
-public boolean isShardedAt(long position) {
-return shards != null && shards.isShardedAt(position);
-}
+    /** Returns whether the cut at {@code position} is one of the shard servers. */
+    public boolean isShardedAt(long position) {
+        return shards != null && shards.isShardedAt(position);
+    }
 
-/** A checkpoint must follow at the same position. */
-public void startMigration(StartSharding start) {
-shards = new ShardCatalog(start, log.getPosition());
-shards.setMigration(new Migration(log.getPosition(), null, Migration.NOT_DROPPED));
-reference.setMayHaveNumericName(false);
-}
+    /** A checkpoint must follow at the same position. */
+    public void startMigration(StartSharding start) {
+        shards = new ShardCatalog(start, log.getPosition());
+        shards.setMigration(new Migration(log.getPosition(), null, Migration.NOT_DROPPED));
+        reference.setMayHaveNumericName(false);
+    }
 
-/** Requires a migration in progress. A checkpoint must follow at the same position. */
-public void finishMigration() {
-Objects.requireNonNull(shards).setMigration(shards.getMigration().withDropPosition(log.getPosition()));
-reference.discardAccounts();
-}
+    /** Requires a migration in progress. A checkpoint must follow at the same position. */
+    public void finishMigration() {
+        Objects.requireNonNull(shards).setMigration(shards.getMigration().withDropPosition(log.getPosition()));
+        reference.discardAccounts();
+    }
 
-/** Returns false, without an effect, unless a migration is in progress. */
-public boolean abandonMigration() {
-boolean isInProgress = shards != null && shards.getMigration().isInProgress();
-shards = isInProgress ? null : shards;
-return isInProgress;
-}
+    /** Returns false, without an effect, unless a migration is in progress. */
+    public boolean abandonMigration() {
+        boolean isInProgress = shards != null && shards.getMigration().isInProgress();
+        shards = isInProgress ? null : shards;
+        return isInProgress;
+    }
 
     public void startSharding(StartSharding start) {
         shards = new ShardCatalog(start, log.getPosition());
@@ -150,18 +150,21 @@ return isInProgress;
     public void addCut(CutInfo cut) {
         cuts.putCut(cut);
         boolean isSharded = isShardedAt(cut.position());
-if (shards != null && isSharded) {
-awaitReports(shards, cut.position(), captureSliceDigests());
-}
-if (shards != null && cut.endOfDay() != null) {
-addSliceCheckpoint(isSharded ? SliceRetention.END_OF_DAY : SliceRetention.HISTORY);
-}
+        if (shards != null && isSharded) {
+            awaitReports(shards, cut.position(), captureSliceDigests());
+        }
+        if (shards != null && cut.endOfDay() != null) {
+            addSliceCheckpoint(isSharded ? SliceRetention.END_OF_DAY : SliceRetention.HISTORY);
+        }
     }
 
     /** Does {@link CutCatalog#addPastCut}. */
     public boolean addPastCut(CutInfo cut) {
         boolean isRetained = cuts.addPastCut(cut, log.getVersion());
-        if (shards != null && shards.isShardedAt(cut.position()) && cuts.isUnconfirmed(cut.position()) && shards.findReports(cut.position()) == null) {
+        if (shards != null
+                && shards.isShardedAt(cut.position())
+                && cuts.isUnconfirmed(cut.position())
+                && shards.findReports(cut.position()) == null) {
             awaitReports(shards, cut.position(), null);
         }
         return isRetained;
@@ -264,7 +267,11 @@ addSliceCheckpoint(isSharded ? SliceRetention.END_OF_DAY : SliceRetention.HISTOR
     public void deleteHistory(long position) {
         // Slice files replace the history only up to a retained slice checkpoint that is stable.
         // They never need the history before a migration.
-long endPosition = shards == null ? position : Math.max(Math.min(position, shards.getMigration().startPosition()), shards.getDurability().advanceHistoryStart(position));
+        long endPosition = shards == null
+                ? position
+                : Math.max(
+                        Math.min(position, shards.getMigration().startPosition()),
+                        shards.getDurability().advanceHistoryStart(position));
         cuts.releaseCutsBefore(checkpoints.deleteHistory(endPosition));
     }
 
@@ -377,11 +384,11 @@ long endPosition = shards == null ? position : Math.max(Math.min(position, shard
             writer.writeBoolean(shards != null);
             if (shards != null) {
                 shards.encode(writer);
-if (shards.getMigration().isInProgress()) {
-writer.writeBoolean(reference.mayHaveNumericName());
-} else {
-reference.encodeAccountSummary(writer);
-}
+                if (shards.getMigration().isInProgress()) {
+                    writer.writeBoolean(reference.mayHaveNumericName());
+                } else {
+                    reference.encodeAccountSummary(writer);
+                }
             }
         }
     }
@@ -413,11 +420,11 @@ reference.encodeAccountSummary(writer);
         if (log.hasFeature(Feature.SHARD_SERVERS) && reader.readBoolean()) {
             catalogs.shards = ShardCatalog.decode(reader);
             if (catalogs.shards.getMigration().isInProgress()) {
-catalogs.reference.setMayHaveNumericName(reader.readBoolean());
-} else {
-catalogs.reference.discardAccounts();
-catalogs.reference.decodeAccountSummary(reader);
-}
+                catalogs.reference.setMayHaveNumericName(reader.readBoolean());
+            } else {
+                catalogs.reference.discardAccounts();
+                catalogs.reference.decodeAccountSummary(reader);
+            }
         }
         catalogs.recentCountAtCheckpoint = catalogs.getRecentCount();
         if (!log.hasFeature(Feature.RETAINED_HISTORY)) {
@@ -434,24 +441,30 @@ catalogs.reference.decodeAccountSummary(reader);
 
     /** Does no I/O. */
     private boolean hasExpiredHistory() {
-        return checkpoints.hasExpiredCheckpoint(getMaxUnslicedPosition(), this::isExpired) || findExpiredSlicePosition() > 0;
+        return checkpoints.hasExpiredCheckpoint(getMaxUnslicedPosition(), this::isExpired)
+                || findExpiredSlicePosition() > 0;
     }
 
     private long findExpiredPosition() {
         if (cuts.getRetentionSeconds() == 0) {
             return 0;
         }
-        return Math.max(checkpoints.findExpiredPosition(getMaxUnslicedPosition(), this::isExpired), findExpiredSlicePosition());
-}
+        return Math.max(
+                checkpoints.findExpiredPosition(getMaxUnslicedPosition(), this::isExpired), findExpiredSlicePosition());
+    }
 
-private long findExpiredSlicePosition() {
-return shards == null ? 0 : shards.getDurability().findExpiredPosition(closedDates.archivedPosition(), this::isExpired);
-}
+    private long findExpiredSlicePosition() {
+        return shards == null
+                ? 0
+                : shards.getDurability().findExpiredPosition(closedDates.archivedPosition(), this::isExpired);
+    }
 
-/** Returns the position up to which the history may be deleted without a slice checkpoint. */
-private long getMaxUnslicedPosition() {
-return Math.min(closedDates.archivedPosition(), shards == null ? Long.MAX_VALUE : shards.getMigration().startPosition());
-}
+    /** Returns the position up to which the history may be deleted without a slice checkpoint. */
+    private long getMaxUnslicedPosition() {
+        return Math.min(
+                closedDates.archivedPosition(),
+                shards == null ? Long.MAX_VALUE : shards.getMigration().startPosition());
+    }
 
     private boolean isExpired(long timeMicros) {
         return cuts.isExpired(timeMicros, log.getTimestampMicros());

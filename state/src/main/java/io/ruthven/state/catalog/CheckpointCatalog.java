@@ -145,7 +145,7 @@ public final class CheckpointCatalog {
         boolean followsUpgrade = log.getVersion3Position() > log.getActivationPosition()
                 && previousPosition == log.getVersion3Position() + 1;
         boolean isNeededBySlices = shards != null && shards.needsVoterCheckpoint(previousPosition);
-if (!followsUpgrade && !isNeededBySlices && isRedundant(previousPosition)) {
+        if (!followsUpgrade && !isNeededBySlices && isRedundant(previousPosition)) {
             checkpoints = checkpoints.remove(previousPosition);
         }
         for (Entry entry : entries.values()) {
@@ -160,8 +160,9 @@ if (!followsUpgrade && !isNeededBySlices && isRedundant(previousPosition)) {
         removeDeletedFiles(closedDates);
         // Only the files in the file list may leave the voters' disks for the archive, and the rows need the unstable
         // history.
-        long evictablePosition =
-                Math.min(closedDates.archivedPosition(), shards == null ? Long.MAX_VALUE : shards.getDurability().getStablePosition());
+        long evictablePosition = Math.min(
+                closedDates.archivedPosition(),
+                shards == null ? Long.MAX_VALUE : shards.getDurability().getStablePosition());
         stored = stored.update(added.position(), evictFiles(evictablePosition), deletionPosition);
     }
 

@@ -20,11 +20,11 @@ public final class HighestKeys {
     }
 
     /** Makes every row of the accounts up to {@code maxAccountId} count as one that may exist. */
-public void includeAccounts(int maxAccountId) {
-Arrays.setAll(keys, bucket -> Math.max(keys[bucket], RowKey.pack(maxAccountId, Integer.MAX_VALUE)));
-}
+    public void includeAccounts(int maxAccountId) {
+        Arrays.setAll(keys, bucket -> Math.max(keys[bucket], RowKey.pack(maxAccountId, Integer.MAX_VALUE)));
+    }
 
-/** Returns false if the row has never existed. */
+    /** Returns false if the row has never existed. */
     public boolean mayHaveRow(int accountId, int instrumentId) {
         return RowKey.pack(accountId, instrumentId) <= keys[Slices.getBucket(accountId)];
     }

@@ -1,9 +1,10 @@
 package io.ruthven.state.catalog;
 
-import org.jspecify.annotations.Nullable;
-import io.ruthven.protocol.command.DescribeLocalRows;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
+import io.ruthven.protocol.command.DescribeLocalRows;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What the log says of a move of the rows from the voters to shard servers.
  *

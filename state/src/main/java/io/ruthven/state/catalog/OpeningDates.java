@@ -28,8 +28,8 @@ public final class OpeningDates {
 
     private final int[] sliceEpochDays;
 
-/** The lowest bound of every instrument and account. Only a migration raises it. */
-private int minEpochDay;
+    /** The lowest bound of every instrument and account. Only a migration raises it. */
+    private int minEpochDay;
 
     private PackedMap<Bound> instruments = createMap();
     /** Has only dates above those of their slices when they were added. */
@@ -40,16 +40,16 @@ private int minEpochDay;
     }
 
     public int getMinEpochDay() {
-return minEpochDay;
-}
+        return minEpochDay;
+    }
 
-/** Requires that no bound has been raised. */
-public void setMinEpochDay(int epochDay) {
-minEpochDay = epochDay;
-Arrays.fill(sliceEpochDays, epochDay);
-}
+    /** Requires that no bound has been raised. */
+    public void setMinEpochDay(int epochDay) {
+        minEpochDay = epochDay;
+        Arrays.fill(sliceEpochDays, epochDay);
+    }
 
-/** Returns the latest date of an opening position or a split, even a reversed one, for each instrument with one above {@link #getMinEpochDay}. */
+    /** Returns the latest date of an opening position or a split, even a reversed one, for each instrument with one above {@link #getMinEpochDay}. */
     public List<Bound> getInstrumentBounds() {
         return instruments.values();
     }
@@ -91,21 +91,21 @@ Arrays.fill(sliceEpochDays, epochDay);
     void copyTo(OpeningDates target) {
         System.arraycopy(sliceEpochDays, 0, target.sliceEpochDays, 0, sliceEpochDays.length);
         target.minEpochDay = minEpochDay;
-target.instruments = instruments;
+        target.instruments = instruments;
         target.accounts = accounts;
     }
 
     void encode(ByteWriter writer) {
         Arrays.stream(sliceEpochDays).forEach(writer::writeShort);
         writer.writeShort(minEpochDay);
-instruments.writeValues(writer);
+        instruments.writeValues(writer);
         accounts.writeValues(writer);
     }
 
     void decode(ByteReader reader) {
         Arrays.setAll(sliceEpochDays, slice -> reader.readUnsignedShort());
         minEpochDay = reader.readUnsignedShort();
-instruments = instruments.readValues(reader, Bound::id);
+        instruments = instruments.readValues(reader, Bound::id);
         accounts = accounts.readValues(reader, Bound::id);
     }
 

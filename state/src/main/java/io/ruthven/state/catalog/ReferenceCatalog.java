@@ -147,22 +147,22 @@ public final class ReferenceCatalog {
     }
 
     /** A migration clears it at its start, and adds what the leader has found in the earlier accounts. */
-public void setMayHaveNumericName(boolean mayHaveNumericName) {
-this.mayHaveNumericName = mayHaveNumericName;
-}
+    public void setMayHaveNumericName(boolean mayHaveNumericName) {
+        this.mayHaveNumericName = mayHaveNumericName;
+    }
 
-/** Returns 0 without an account. Requires that the voters hold the accounts. */
-public int getMaxAccountId() {
-List<Account> sorted = requireAccounts().values();
-return sorted.isEmpty() ? 0 : sorted.get(sorted.size() - 1).id();
-}
+    /** Returns 0 without an account. Requires that the voters hold the accounts. */
+    public int getMaxAccountId() {
+        List<Account> sorted = requireAccounts().values();
+        return sorted.isEmpty() ? 0 : sorted.get(sorted.size() - 1).id();
+    }
 
-/** Returns them in ascending order. */
-public int[] copyInstrumentIds() {
-return instruments.copyKeys();
-}
+    /** Returns them in ascending order. */
+    public int[] copyInstrumentIds() {
+        return instruments.copyKeys();
+    }
 
-/** Writes what the voters of a sharded cluster know of the accounts. */
+    /** Writes what the voters of a sharded cluster know of the accounts. */
     void encodeAccountSummary(ByteWriter writer) {
         accountIds.encode(writer);
         writer.writeBoolean(mayHaveNumericName);
@@ -203,10 +203,10 @@ return instruments.copyKeys();
 
     /** From now on, keeps only the IDs of accounts, which {@link #encode} does not write. */
     void discardAccounts() {
-accounts = null;
-accountsVersion = new Object();
-attributes = attributes.withoutAccounts();
-}
+        accounts = null;
+        accountsVersion = new Object();
+        attributes = attributes.withoutAccounts();
+    }
 
     private PackedMap<Account> requireAccounts() {
         return Objects.requireNonNull(accounts, "the accounts are on shard servers");

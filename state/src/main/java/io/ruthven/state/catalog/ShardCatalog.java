@@ -1,10 +1,10 @@
 package io.ruthven.state.catalog;
 
-import io.ruthven.protocol.command.PressureReport;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.AssignCopy;
 import io.ruthven.protocol.command.CommandType;
+import io.ruthven.protocol.command.PressureReport;
 import io.ruthven.protocol.command.RegisterShard;
 import io.ruthven.protocol.command.RemoveCopy;
 import io.ruthven.protocol.command.StartSharding;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShardCatalog {
     private final long startPosition;
     private SliceMap map;
-private Migration migration = Migration.NONE;
+    private Migration migration = Migration.NONE;
     private SliceDurability durability;
     private final RowCatalog rows;
     private final HighestKeys highestKeys = new HighestKeys();
@@ -50,45 +50,50 @@ private Migration migration = Migration.NONE;
     }
 
     public Migration getMigration() {
-return migration;
-}
+        return migration;
+    }
 
-public void setMigration(Migration migration) {
-this.migration = migration;
-}
+    public void setMigration(Migration migration) {
+        this.migration = migration;
+    }
 
-/** Returns whether the rows of {@code position} are, or will be, on shard servers only. */
-public boolean isShardedAt(long position) {
-return position >= migration.dropPosition();
-}
+    /** Returns whether the rows of {@code position} are, or will be, on shard servers only. */
+    public boolean isShardedAt(long position) {
+        return position >= migration.dropPosition();
+    }
 
-/** The first copies of a migration come from the checkpoint at its start, and a replay cannot repeat its drop. */
-boolean needsVoterCheckpoint(long position) {
-return durability.canStartHistory(position) || position == migration.startPosition() || position == migration.dropPosition();
-}
+    /** The first copies of a migration come from the checkpoint at its start, and a replay cannot repeat its drop. */
+    boolean needsVoterCheckpoint(long position) {
+        return durability.canStartHistory(position)
+                || position == migration.startPosition()
+                || position == migration.dropPosition();
+    }
 
-public boolean hasCopies() {
-return !map.getShardIds(0).isEmpty();
-}
+    public boolean hasCopies() {
+        return !map.getShardIds(0).isEmpty();
+    }
 
-/** Returns what DropLocalRows waits for, or an empty string. Requires a migration in progress. */
-public String describeDropWait() {
-if (migration.description() == null) {
-return "the voters' checkpoint at position " + startPosition;
-}
-if (!hasCopies()) {
-return "shard servers in the leader's configuration";
-}
-// The cuts after the drop are rebuilt from slice files, so one set of them must precede it and stay.
-if (durability.findRetainedPosition(durability.getStablePosition()) == 0) {
-return "three copies of every slice to store a slice checkpoint";
-}
-return durability.getPressures().isEmpty()
-? ""
-: "more heap or disk space on shard servers " + durability.getPressures().stream().map(PressureReport::shardId).toList();
-}
+    /** Returns what DropLocalRows waits for, or an empty string. Requires a migration in progress. */
+    public String describeDropWait() {
+        if (migration.description() == null) {
+            return "the voters' checkpoint at position " + startPosition;
+        }
+        if (!hasCopies()) {
+            return "shard servers in the leader's configuration";
+        }
+        // The cuts after the drop are rebuilt from slice files, so one set of them must precede it and stay.
+        if (durability.findRetainedPosition(durability.getStablePosition()) == 0) {
+            return "three copies of every slice to store a slice checkpoint";
+        }
+        return durability.getPressures().isEmpty()
+                ? ""
+                : "more heap or disk space on shard servers "
+                        + durability.getPressures().stream()
+                                .map(PressureReport::shardId)
+                                .toList();
+    }
 
-/** Forgets the servers of the cluster from whose backup this state was restored. */
+    /** Forgets the servers of the cluster from whose backup this state was restored. */
     public void clearServers() {
         map = new SliceMap(Collections.nCopies(map.getSliceCount(), List.of()));
         registrations = new PersistentMap<>();
@@ -190,7 +195,7 @@ return durability.getPressures().isEmpty()
         copy.changeDigests.copyFrom(changeDigests);
         copy.highestKeys.copyFrom(highestKeys);
         copy.durability = durability.copy();
-copy.migration = migration;
+        copy.migration = migration;
         copy.registrations = registrations;
         copy.unconfirmedCuts = unconfirmedCuts;
         copy.instrumentsWithRows = instrumentsWithRows.copy();
@@ -206,7 +211,7 @@ copy.migration = migration;
         writer.writeList(registrations.values(), RegisterShard::encodeBody);
         writer.writeList(unconfirmedCuts.values(), CutReports::encode);
         instrumentsWithRows.encode(writer);
-migration.encode(writer);
+        migration.encode(writer);
     }
 
     static ShardCatalog decode(ByteReader reader) {
@@ -220,7 +225,7 @@ migration.encode(writer);
                 .forEach(catalog::registerShard);
         reader.readList(CutReports::decode).forEach(catalog::putReports);
         catalog.instrumentsWithRows.decode(reader);
-catalog.migration = Migration.decode(reader);
+        catalog.migration = Migration.decode(reader);
         return catalog;
     }
 }

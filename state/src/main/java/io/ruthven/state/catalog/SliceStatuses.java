@@ -1,10 +1,10 @@
 package io.ruthven.state.catalog;
 
-import io.ruthven.protocol.command.DescribeLocalRows;
-import io.ruthven.protocol.wire.MigrationStatus.Phase;
 import io.ruthven.protocol.command.CutInfo;
+import io.ruthven.protocol.command.DescribeLocalRows;
 import io.ruthven.protocol.command.RegisterShard;
 import io.ruthven.protocol.wire.MigrationStatus;
+import io.ruthven.protocol.wire.MigrationStatus.Phase;
 import io.ruthven.protocol.wire.RetainedSlices;
 import io.ruthven.protocol.wire.SliceStatus;
 import io.ruthven.protocol.wire.Watermark;
@@ -35,7 +35,8 @@ public final class SliceStatuses {
                 durability.getStablePosition(),
                 durability.getHistoryStart(),
                 cuts.listUnconfirmedNewCuts().stream()
-                        .mapToLong(CutInfo::position).filter(shards::isShardedAt)
+                        .mapToLong(CutInfo::position)
+                        .filter(shards::isShardedAt)
                         .min()
                         .orElse(Long.MAX_VALUE),
                 durability.getDrainedIds(),
@@ -55,29 +56,37 @@ public final class SliceStatuses {
                                         .filter(slice -> !reports.isSliceConfirmed(slice))
                                         .toList()))
                         .filter(cut -> !cut.slices().isEmpty())
-                        .limit(MAX_PAST_CUT_COUNT).toList(), describeOrigin(shards.getMigration(), log));
-}
+                        .limit(MAX_PAST_CUT_COUNT)
+                        .toList(),
+                describeOrigin(shards.getMigration(), log));
+    }
 
-private static SliceStatus.Origin describeOrigin(Migration migration, LogState log) {
-DescribeLocalRows description = migration.description();
-return new SliceStatus.Origin(
-getWatermark(log, migration.startPosition()),
-description == null ? 0 : description.checkpointSize(),
-description == null ? 0 : description.checkpointChecksum(),
-migration.dropPosition());
-}
+    private static SliceStatus.Origin describeOrigin(Migration migration, LogState log) {
+        DescribeLocalRows description = migration.description();
+        return new SliceStatus.Origin(
+                getWatermark(log, migration.startPosition()),
+                description == null ? 0 : description.checkpointSize(),
+                description == null ? 0 : description.checkpointChecksum(),
+                migration.dropPosition());
+    }
 
     public static MigrationStatus describeMigration(@Nullable ShardCatalog shards) {
         if (shards == null) {
-return MigrationStatus.UNSHARDED;
-}
-Migration migration = shards.getMigration();
-int sliceCount = shards.getMap().getSliceCount();
-if (!migration.isInProgress()) {
-return new MigrationStatus(Phase.SHARDED, migration.startPosition(), migration.dropPosition(), sliceCount, "");
-}
-String waitReason = shards.describeDropWait();
-return new MigrationStatus(waitReason.isEmpty() ? Phase.READY : Phase.COPYING, migration.startPosition(), 0, sliceCount, waitReason);
+            return MigrationStatus.UNSHARDED;
+        }
+        Migration migration = shards.getMigration();
+        int sliceCount = shards.getMap().getSliceCount();
+        if (!migration.isInProgress()) {
+            return new MigrationStatus(
+                    Phase.SHARDED, migration.startPosition(), migration.dropPosition(), sliceCount, "");
+        }
+        String waitReason = shards.describeDropWait();
+        return new MigrationStatus(
+                waitReason.isEmpty() ? Phase.READY : Phase.COPYING,
+                migration.startPosition(),
+                0,
+                sliceCount,
+                waitReason);
     }
 
     public static RetainedSlices listRetainedSlices(ShardCatalog shards, LogState log) {

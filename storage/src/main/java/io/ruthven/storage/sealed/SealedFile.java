@@ -26,7 +26,7 @@ public final class SealedFile implements AutoCloseable {
     }
 
     /** Takes ownership of {@code file}, which was sealed as {@code name}. */
-public static SealedFile open(DataFile file, String name) {
+    public static SealedFile open(DataFile file, String name) {
         try {
             long footerIndex = Math.max(0, file.getSize() / BLOCK_BYTES - 1);
             byte[] footer = new byte[BLOCK_BYTES];

@@ -20,9 +20,9 @@ public final class SealedFileNames {
     public static final String SLICES = "slices";
 
     /** The name under which a shard server fetches the voters' checkpoint at the start of a migration. */
-public static final String MIGRATION_CHECKPOINT = SLICES + "/migration-checkpoint";
+    public static final String MIGRATION_CHECKPOINT = SLICES + "/migration-checkpoint";
 
-/** Holds files that are still being written. Its contents are deleted at start-up. */
+    /** Holds files that are still being written. Its contents are deleted at start-up. */
     public static final String SCRATCH = DataDirectory.SCRATCH;
 
     private static final int DIGIT_COUNT = 18;

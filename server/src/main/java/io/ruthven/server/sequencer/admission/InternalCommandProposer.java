@@ -37,7 +37,7 @@ public final class InternalCommandProposer {
     private final CheckpointSchedule schedule;
     private final SliceCheckpointSchedule sliceSchedule;
     private final ShardMonitor shardMonitor;
-private final MigrationSteps migration;
+    private final MigrationSteps migration;
     private final ActionStager stager;
     private final ShardTopology topology;
     private final long overflowAllowance;
@@ -56,11 +56,13 @@ private final MigrationSteps migration;
             Proposals proposals,
             SequencerSettings settings,
             ShardTopology topology,
-            ShardMonitor shardMonitor, MigrationSteps migration, ActionStager stager,
+            ShardMonitor shardMonitor,
+            MigrationSteps migration,
+            ActionStager stager,
             Platform platform) {
         this.stager = stager;
         this.shardMonitor = shardMonitor;
-this.migration = migration;
+        this.migration = migration;
         this.topology = topology;
         overflowAllowance = settings.overflowAllowance();
         this.raft = raft;
@@ -106,8 +108,7 @@ this.migration = migration;
         ShardCatalog shards = applier.getState().findCopyCatalog();
         CheckpointSlices sliceCheckpoint = shards == null
                 ? null
-                : sliceSchedule.pollCommand(
-                        shards, applier.getWatermark().position(), clock.getMonotonicNs());
+                : sliceSchedule.pollCommand(shards, applier.getWatermark().position(), clock.getMonotonicNs());
         boolean allowsCheckpoint = !stager.isPostponingCheckpoints();
         if (!applier.isReadyToLead() || commonVersion > applier.getState().getVersion()) {
             proposeGenesis(commonVersion);
@@ -126,7 +127,8 @@ this.migration = migration;
             proposeResends();
         } else {
             List<Command> steps = migration.pollCommands(applier.getState());
-List<Command> placement = steps.isEmpty() ? shardMonitor.pollCommands(applier.getState(), raft.getTerm()) : steps;
+            List<Command> placement =
+                    steps.isEmpty() ? shardMonitor.pollCommands(applier.getState(), raft.getTerm()) : steps;
             if (!placement.isEmpty()) {
                 proposeCommands(placement.toArray(Command[]::new));
             }

@@ -1,19 +1,20 @@
 package io.ruthven.server.sequencer.admission;
 
-import io.ruthven.protocol.wire.ReferenceFilter;
 import io.ruthven.protocol.command.Account;
-import io.ruthven.state.catalog.ReferenceCatalog;
 import io.ruthven.protocol.command.ChecksumReport;
-import io.ruthven.state.catalog.ShardCatalog;
-import io.ruthven.state.StateMachine;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.DescribeLocalRows;
+import io.ruthven.protocol.wire.ReferenceFilter;
+import io.ruthven.server.sequencer.context.SequencerEnvironment;
+import io.ruthven.server.store.StateStore;
+import io.ruthven.state.StateMachine;
+import io.ruthven.state.catalog.ReferenceCatalog;
+import io.ruthven.state.catalog.ShardCatalog;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import io.ruthven.server.store.StateStore;
-import io.ruthven.server.sequencer.context.SequencerEnvironment;
+
 /** The leader's part of a migration to shard servers. Each step follows from the applied state, so any leader continues it. */
 public final class MigrationSteps {
     private static final long RETRY_INTERVAL_NS = 50_000_000;
@@ -75,7 +76,9 @@ public final class MigrationSteps {
                                 file.size(),
                                 file.checksum(),
                                 openingEpochDay,
-                                reference.getAccounts().stream().map(Account::name).anyMatch(ReferenceFilter::isNumeric))),
+                                reference.getAccounts().stream()
+                                        .map(Account::name)
+                                        .anyMatch(ReferenceFilter::isNumeric))),
                         workers);
     }
 }

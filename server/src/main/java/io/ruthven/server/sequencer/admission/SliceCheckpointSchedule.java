@@ -1,7 +1,7 @@
 package io.ruthven.server.sequencer.admission;
 
-import io.ruthven.state.catalog.ShardCatalog;
 import io.ruthven.protocol.command.CheckpointSlices;
+import io.ruthven.state.catalog.ShardCatalog;
 import io.ruthven.state.catalog.SliceCheckpoint;
 import io.ruthven.state.catalog.SliceDurability;
 import org.jspecify.annotations.Nullable;
@@ -41,11 +41,11 @@ final class SliceCheckpointSchedule {
     /** Returns the command if it is due at the applied {@code position}, and otherwise null. */
     @Nullable
     CheckpointSlices pollCommand(ShardCatalog shards, long position, long nowNs) {
-SliceDurability durability = shards.getDurability();
-observeState(durability, nowNs);
-if (shards.getMigration().isInProgress() && durability.findRetainedPosition(position) == 0) {
-return shards.hasCopies() ? new CheckpointSlices(true) : null;
-}
+        SliceDurability durability = shards.getDurability();
+        observeState(durability, nowNs);
+        if (shards.getMigration().isInProgress() && durability.findRetainedPosition(position) == 0) {
+            return shards.hasCopies() ? new CheckpointSlices(true) : null;
+        }
         boolean isLoading = nowNs - bulkLoadEndNs < 0;
         long changeCount = durability.countChanges(position);
         // During a bulk load the rows double between two checkpoints, so all of them write at most twice the load.

@@ -65,7 +65,9 @@ public final class ShardMonitor {
     public List<Command> pollCommands(StateMachine state, long term) {
         ShardCatalog shards = state.findCopyCatalog();
         long nowNs = environment.platform().getClock().getMonotonicNs();
-        if (shards == null || (shards.getMigration().isInProgress() && !shards.hasCopies()) || (term == observedTerm && nowNs - nextPollNs < 0)) {
+        if (shards == null
+                || (shards.getMigration().isInProgress() && !shards.hasCopies())
+                || (term == observedTerm && nowNs - nextPollNs < 0)) {
             return List.of();
         }
         nextPollNs = nowNs + pollIntervalNs;

@@ -47,7 +47,7 @@ public record CutLookup(
 
     @Override
     public boolean isShardedAt(long position) {
-return applier.isLoaded() && applier.getState().isShardedAt(position);
+        return applier.isLoaded() && applier.getState().isShardedAt(position);
     }
 
     @Override

@@ -1,15 +1,16 @@
 package io.ruthven.state.booking.context;
 
-import io.ruthven.protocol.slice.Slices;
-import io.ruthven.rows.position.RowDates;
 import io.ruthven.protocol.command.RowValue;
 import io.ruthven.protocol.cut.RowBatch;
+import io.ruthven.protocol.slice.Slices;
 import io.ruthven.rows.position.DatedRows;
-import java.util.function.Consumer;
-import java.util.HashMap;
-import java.util.Map;
+import io.ruthven.rows.position.RowDates;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
 /**
  * The rows of one shard that the voters of a sharded cluster must know of: the large ones, and those opened after a date.
  * They are a function of the rows alone. Each replica's own bounds only tell whether a scan can find any.

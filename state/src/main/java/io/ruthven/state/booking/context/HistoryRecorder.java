@@ -95,7 +95,7 @@ public final class HistoryRecorder {
     }
 
     /** Makes every later record update {@code digests}, unless that is null. */
-public void setChangeDigests(@Nullable ChangeDigests digests) {
+    public void setChangeDigests(@Nullable ChangeDigests digests) {
         changeDigests = digests;
     }
 

@@ -44,9 +44,8 @@ public final class InstrumentTable implements InstrumentView {
     private volatile Object generation = new Object();
     private int maxBoundaryEpochDay;
 
-/** The boundary of every instrument without a later one. */
-private int minBoundaryEpochDay;
-
+    /** The boundary of every instrument without a later one. */
+    private int minBoundaryEpochDay;
 
     /** The other elements keep the remaining allowance out of the cache lines that other threads read. */
     private final long[] paddedAllowance = new long[2 * ALLOWANCE_INDEX];
@@ -104,18 +103,19 @@ private int minBoundaryEpochDay;
     /** Returns false if no opening position or split of the instrument is dated after {@code epochDay}. */
     @Override
     public boolean mayPrecedeBoundary(int index, int epochDay) {
-        return epochDay < maxBoundaryEpochDay && (epochDay < minBoundaryEpochDay || epochDay < getField(index, SCALES) >>> BOUNDARY_SHIFT);
-}
+        return epochDay < maxBoundaryEpochDay
+                && (epochDay < minBoundaryEpochDay || epochDay < getField(index, SCALES) >>> BOUNDARY_SHIFT);
+    }
 
-/** Gives every instrument, also a later one, the boundary {@code epochDay}. That starts a new generation. */
-void resetBoundaryDates(int epochDay) {
-for (int index = 0; index < ids.getIndexCount(); index++) {
-setField(index, SCALES, (int) getField(index, SCALES));
-}
-minBoundaryEpochDay = epochDay;
-maxBoundaryEpochDay = epochDay;
-generation = new Object();
-}
+    /** Gives every instrument, also a later one, the boundary {@code epochDay}. That starts a new generation. */
+    void resetBoundaryDates(int epochDay) {
+        for (int index = 0; index < ids.getIndexCount(); index++) {
+            setField(index, SCALES, (int) getField(index, SCALES));
+        }
+        minBoundaryEpochDay = epochDay;
+        maxBoundaryEpochDay = epochDay;
+        generation = new Object();
+    }
 
     @Override
     public InstrumentUnits getUnits(int index) {

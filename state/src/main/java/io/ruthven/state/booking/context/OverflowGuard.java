@@ -1,9 +1,9 @@
 package io.ruthven.state.booking.context;
 
-import io.ruthven.protocol.command.RowValue;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.PlanSummary;
+import io.ruthven.protocol.command.RowValue;
 import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.number.Int128;
@@ -43,9 +43,9 @@ public final class OverflowGuard {
     private final PositionStore positions;
     private final BucketDigests digests;
     private final Catalogs catalogs;
-private final ReferenceCatalog referenceCatalog;
+    private final ReferenceCatalog referenceCatalog;
     private @Nullable RemoteRows remote;
-private RowReader rowReader;
+    private RowReader rowReader;
     private final InstrumentTable instruments;
     private final KeyIndexer instrumentIds;
     private final ReferenceView reference;
@@ -57,7 +57,7 @@ private RowReader rowReader;
     public OverflowGuard(PositionStore positions, Catalogs catalogs, long hashSeed) {
         this.positions = positions;
         this.catalogs = catalogs;
-this.digests = catalogs.getDigests();
+        this.digests = catalogs.getDigests();
         this.referenceCatalog = catalogs.getReference();
         ShardCatalog shards = catalogs.findShards();
         this.remote = shards == null ? null : new RemoteRows(shards);
@@ -107,50 +107,53 @@ this.digests = catalogs.getDigests();
                 .get()
                 .forEach(this::includeRestoredRows);
         if (remote != null) {
-instruments.resetBoundaryDates(remote.getOpeningDates().getMinEpochDay());
-remote.getOpeningDates().getInstrumentBounds()
+            instruments.resetBoundaryDates(remote.getOpeningDates().getMinEpochDay());
+            remote.getOpeningDates()
+                    .getInstrumentBounds()
                     .forEach(bound ->
                             instruments.raiseBoundaryDate(instrumentIds.findIndex(bound.id()), bound.epochDay()));
         }
     }
 
     /** Returns a bound, which differs between replicas, on the dates of the opening positions in the local rows. */
-public int getMaxOpeningEpochDay() {
-return maxOpeningEpochDay;
-}
+    public int getMaxOpeningEpochDay() {
+        return maxOpeningEpochDay;
+    }
 
-/**
- * Replaces the local rows by what {@code shards} needs to know of them, equally on every replica. It scans them only if
- * one may be large, or opened after {@code minEpochDay}. The caller raises the boundaries of the splits again.
- */
-public void dropLocalRows(ShardCatalog shards, int minEpochDay) {
-boolean needsScan = maxOpeningEpochDay > minEpochDay;
-boolean hasRows = false;
-for (int instrumentId : referenceCatalog.copyInstrumentIds()) {
-int index = instrumentIds.findIndex(instrumentId);
-// After a retirement, whether an instrument has rows depends on restarts, but its units are locked.
-if (instruments.hasRows(index) || referenceCatalog.hasLockedUnits(instrumentId)) {
-hasRows = true;
-instruments.markHasRows(index);
-shards.markHasRows(instrumentId);
-needsScan |= RowValue.isLarge(instruments.getQuantityBound(index), instruments.getCashBound(index));
-}
-}
-List<ExceptionalRows> exceptions = needsScan ? positions.startScan(() -> new ExceptionalRows(minEpochDay)).get() : List.of();
-positions.removeAllRows();
-failuresUntilRecompute.clear();
-if (hasRows) {
-shards.getHighestKeys().includeAccounts(referenceCatalog.getMaxAccountId());
-}
-RemoteRows remoteRows = new RemoteRows(shards);
-remote = remoteRows;
-rowReader = remoteRows;
-remoteRows.getOpeningDates().setMinEpochDay(minEpochDay);
-instruments.resetBoundaryDates(minEpochDay);
-exceptions.forEach(rows -> rows.addTo(this, remoteRows));
-}
+    /**
+     * Replaces the local rows by what {@code shards} needs to know of them, equally on every replica. It scans them only if
+     * one may be large, or opened after {@code minEpochDay}. The caller raises the boundaries of the splits again.
+     */
+    public void dropLocalRows(ShardCatalog shards, int minEpochDay) {
+        boolean needsScan = maxOpeningEpochDay > minEpochDay;
+        boolean hasRows = false;
+        for (int instrumentId : referenceCatalog.copyInstrumentIds()) {
+            int index = instrumentIds.findIndex(instrumentId);
+            // After a retirement, whether an instrument has rows depends on restarts, but its units are locked.
+            if (instruments.hasRows(index) || referenceCatalog.hasLockedUnits(instrumentId)) {
+                hasRows = true;
+                instruments.markHasRows(index);
+                shards.markHasRows(instrumentId);
+                needsScan |= RowValue.isLarge(instruments.getQuantityBound(index), instruments.getCashBound(index));
+            }
+        }
+        List<ExceptionalRows> exceptions = needsScan
+                ? positions.startScan(() -> new ExceptionalRows(minEpochDay)).get()
+                : List.of();
+        positions.removeAllRows();
+        failuresUntilRecompute.clear();
+        if (hasRows) {
+            shards.getHighestKeys().includeAccounts(referenceCatalog.getMaxAccountId());
+        }
+        RemoteRows remoteRows = new RemoteRows(shards);
+        remote = remoteRows;
+        rowReader = remoteRows;
+        remoteRows.getOpeningDates().setMinEpochDay(minEpochDay);
+        instruments.resetBoundaryDates(minEpochDay);
+        exceptions.forEach(rows -> rows.addTo(this, remoteRows));
+    }
 
-private void restoreInstrument(Instrument instrument) {
+    private void restoreInstrument(Instrument instrument) {
         instruments.defineInstrument(instrument);
         if (remote != null && remote.hasRows(instrument.id())) {
             instruments.markHasRows(instrumentIds.findIndex(instrument.id()));
@@ -358,11 +361,12 @@ private void restoreInstrument(Instrument instrument) {
     /** Adds the checked changes of a staged plan, in constant time. */
     public void addStagedChanges(PlanSummary summary, AccountChanges changes, boolean mayRemoveRows) {
         summary.buckets().forEach(bucket -> digests.addTerm(bucket.bucket(), bucket.rowDigest()));
-ShardCatalog copies = catalogs.findCopies();
-if (copies != null) {
-summary.buckets().forEach(bucket -> copies.getChangeDigests().addTerm(bucket.bucket(), bucket.changeDigest()));
-copies.getDurability().addBulkChanges(summary.ownChangeCount());
-}
+        ShardCatalog copies = catalogs.findCopies();
+        if (copies != null) {
+            summary.buckets()
+                    .forEach(bucket -> copies.getChangeDigests().addTerm(bucket.bucket(), bucket.changeDigest()));
+            copies.getDurability().addBulkChanges(summary.ownChangeCount());
+        }
         for (PlanSummary.InstrumentChange change : summary.instruments()) {
             markHasRows(instrumentIds.findIndex(change.instrumentId()), change.instrumentId());
             if (remote == null) {

@@ -169,14 +169,14 @@ public final class RemoteRows implements RowReader {
     /** Charges no allowance, because each resulting row is either small or marked as large. */
     void addStagedChanges(PlanSummary summary) {
         for (PlanSummary.BucketChange change : summary.buckets()) {
-            
+
             if (change.highestKey() != 0) {
                 shards.getHighestKeys()
                         .includeKey(
                                 RowKey.getAccountId(change.highestKey()), RowKey.getInstrumentId(change.highestKey()));
             }
         }
-        
+
         resident.releaseWatches(summary.listInstrumentIds());
     }
 
