@@ -361,7 +361,7 @@ public final class SimulatedCluster {
     /** A principal's token is its name. */
     ClusterConfig createConfig(String principalName) {
         ClusterProperties properties = roster.createProperties(topology);
-        Map<ShardTopology, ClusterProperties> reloaded = new IdentityHashMap<>();
+        IdentityHashMap<ShardTopology, ClusterProperties> reloaded = new IdentityHashMap<>();
         return ClusterConfig.of(
                 () -> reloaded.computeIfAbsent(topology, current -> VoterRoster.replaceTopology(properties, current)),
                 new Token(principalName));

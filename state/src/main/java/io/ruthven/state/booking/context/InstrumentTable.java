@@ -110,7 +110,7 @@ public final class InstrumentTable implements InstrumentView {
     /** Gives every instrument, also a later one, the boundary {@code epochDay}. That starts a new generation. */
     void resetBoundaryDates(int epochDay) {
         for (int index = 0; index < ids.getIndexCount(); index++) {
-            setField(index, SCALES, (int) getField(index, SCALES));
+            setField(index, SCALES, getField(index, SCALES) & ((1L << BOUNDARY_SHIFT) - 1));
         }
         minBoundaryEpochDay = epochDay;
         maxBoundaryEpochDay = epochDay;

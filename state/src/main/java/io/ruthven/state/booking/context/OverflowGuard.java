@@ -22,7 +22,6 @@ import io.ruthven.state.prepare.FillEffects;
 import io.ruthven.state.prepare.FillList;
 import io.ruthven.state.prepare.PreparedChange;
 import io.ruthven.state.prepare.ReferenceView;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -386,7 +385,9 @@ public final class OverflowGuard {
         if (remote == null) {
             positions.removeRows(instrumentId, sortedAccountIds);
         } else {
-            Arrays.stream(sortedAccountIds).forEach(id -> remote.removeRow(RowKey.pack(id, instrumentId)));
+            for (int accountId : sortedAccountIds) {
+                remote.removeRow(RowKey.pack(accountId, instrumentId));
+            }
         }
     }
 
