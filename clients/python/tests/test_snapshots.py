@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from decimal import Decimal
+from pathlib import Path
 from uuid import UUID
 
 import pytest
@@ -125,3 +126,25 @@ def test_reducer_requires_one_snapshot_and_each_slice_once() -> None:
     for length in (0, len(rest.to_bytes()) - 1, len(rest.to_bytes()) - 24):
         with pytest.raises(ValueError, match="receipt"):
             SnapshotReceipt.from_bytes(rest.to_bytes()[:length])
+
+
+def test_book_follows_a_migration_to_shard_servers(tmp_path: Path) -> None:
+    with start_cluster(tmp_path, "--replicas=1") as cluster, Client(cluster.config_file) as client:
+        cluster.load_csv("accounts", "account_id,name", (f"{n},a{n}" for n in range(1, 21)))
+        cluster.load_csv("instruments", "instrument_id,symbol,multiplier", ["1,A,1"])
+        cluster.load_fills(f"first{n},{n},1,10,1.5" for n in range(1, 21))
+        earlier = client.create_cut()
+        book = LiveBook(client, earlier)
+        cluster.run_command("local", "add-shards", "--directory", tmp_path, "--shards=3", "--slices=4")
+        cluster.run_command("shard", "migrate", "start", "--timeout=2m")
+        cluster.run_command("shard", "migrate", "finish", "--timeout=2m")
+        cluster.load_fills(f"second{n},{n},1,1,2" for n in range(1, 21))
+
+        first, second = book.create_snapshot(), book.create_snapshot()
+
+        assert (first.is_downloaded, second.is_downloaded) == (True, False)
+        assert first.slices == second.slices == range(4)
+        assert first.to_table()["quantity"].to_pylist() == second.to_table()["quantity"].to_pylist() == [11] * 20
+        book.verify(client.create_cut())
+        assert client.read_positions(account_id=7).rows[0].quantity == 11
+        assert client.get_cut(earlier.position, checksum=earlier.checksum).slice_count == 1

@@ -158,12 +158,12 @@ public final class LocalCluster implements AutoCloseable {
             throw new UsageException("--shards must be from " + Slices.COPY_COUNT + " to "
                     + (LoopbackPorts.MAX_SERVER_COUNT - firstId + 1) + ", not " + shardCount);
         }
+        // A repeated call keeps the addresses.
+        List<ReplicaAddress> addresses = getShardIds().size() == shardCount
+                ? properties.topology().shards().stream().map(ShardAddress::replica).toList()
+                : LoopbackPorts.assignFurtherAddresses(firstId, shardCount, basePort);
         try {
-            ShardRegistration.addShards(
-                    configFile,
-                    createTopology(
-                            LoopbackPorts.assignAddresses(firstId + shardCount - 1, basePort), firstId, sliceCount),
-                    List.of());
+            ShardRegistration.addShards(configFile, createTopology(addresses, firstId, sliceCount), List.of());
         } catch (IllegalArgumentException e) {
             throw new UsageException("--slices: " + e.getMessage());
         }
@@ -173,7 +173,7 @@ public final class LocalCluster implements AutoCloseable {
     private static ShardTopology createTopology(List<ReplicaAddress> addresses, int firstShardId, int sliceCount) {
         return ShardTopology.withDefaultDomains(
                 addresses.stream()
-                        .skip(firstShardId - 1)
+                        .filter(address -> address.id() >= firstShardId)
                         .map(shard -> new ReplicaAddress(shard.id(), shard.address(), null))
                         .toList(),
                 sliceCount);

@@ -46,6 +46,14 @@ final class LoopbackPorts {
                 .toList();
     }
 
+    /** Returns addresses up to those of {@code count} servers from {@code firstId}, at another base port if one is in use. */
+    static List<ReplicaAddress> assignFurtherAddresses(int firstId, int count, int basePort) throws IOException {
+        int firstPort = basePort + firstId - 1;
+        boolean areFree = PortReservation.getProcessWide()
+                .tryReservePorts(IntStream.range(firstPort, firstPort + count).toArray());
+        return assignAddresses(firstId + count - 1, areFree ? basePort : LocalClusterSettings.FREE_PORTS);
+    }
+
     static boolean isFree(int port) {
         try (ServerSocket socket = new ServerSocket()) {
             socket.setReuseAddress(true);
