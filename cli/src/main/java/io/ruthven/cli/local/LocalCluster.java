@@ -160,7 +160,9 @@ public final class LocalCluster implements AutoCloseable {
         }
         // A repeated call keeps the addresses.
         List<ReplicaAddress> addresses = getShardIds().size() == shardCount
-                ? properties.topology().shards().stream().map(ShardAddress::replica).toList()
+                ? properties.topology().shards().stream()
+                        .map(ShardAddress::replica)
+                        .toList()
                 : LoopbackPorts.assignFurtherAddresses(firstId, shardCount, basePort);
         try {
             ShardRegistration.addShards(configFile, createTopology(addresses, firstId, sliceCount), List.of());

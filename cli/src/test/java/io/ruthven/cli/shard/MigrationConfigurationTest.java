@@ -28,7 +28,8 @@ class MigrationConfigurationTest {
 
     @BeforeEach
     void createConfiguration() throws IOException {
-        CommandResult.runCommand("init", "--directory", directory, "--addresses=127.0.0.1:7000").assertExitStatus(0);
+        CommandResult.runCommand("init", "--directory", directory, "--addresses=127.0.0.1:7000")
+                .assertExitStatus(0);
         configFile = directory.resolve("cluster.properties");
         originalText = Files.readString(configFile);
     }
@@ -60,13 +61,22 @@ class MigrationConfigurationTest {
             127.0.0.1:7010@a,127.0.0.1:7011@b,127.0.0.1:7012@c | 6 | power of two
             """)
     void invalidServersChangeNothing(String addresses, int sliceCount, String message) {
-        assertThat(configureShards(addresses, sliceCount).assertExitStatus(2).err()).contains(message);
+        assertThat(configureShards(addresses, sliceCount).assertExitStatus(2).err())
+                .contains(message);
         assertThat(configFile).hasContent(originalText);
         assertThat(directory.resolve("credentials/replica-2.token")).doesNotExist();
     }
 
     private CommandResult configureShards(String addresses, int sliceCount) {
         return CommandResult.runCommand(
-                "shard", "migrate", "configure", "--config", configFile, "--shard-addresses", addresses, "--slices", sliceCount);
+                "shard",
+                "migrate",
+                "configure",
+                "--config",
+                configFile,
+                "--shard-addresses",
+                addresses,
+                "--slices",
+                sliceCount);
     }
 }

@@ -9,7 +9,6 @@ import io.ruthven.cli.testing.ClusterFixture;
 import io.ruthven.client.RuthvenClient;
 import io.ruthven.client.changes.LiveBook;
 import io.ruthven.client.config.ClusterConfig;
-import io.ruthven.client.config.ReplicaAddress;
 import io.ruthven.client.cut.CutClient;
 import io.ruthven.client.snapshot.BookSnapshot;
 import io.ruthven.protocol.cut.Cut;
@@ -17,9 +16,6 @@ import io.ruthven.protocol.slice.SliceRange;
 import io.ruthven.protocol.wire.PositionRow;
 import io.ruthven.protocol.wire.Query;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,11 +69,15 @@ class MigrationTest {
         snapshotBook = startBook(connectClient(oldConfig), 2);
         cutBook = startBook(connectClient(getConfigFile()), 2);
         format1Book = startBook(connectClient(oldConfig), 1);
-        assertThat(fixture.runCommand("shard", "migrate", "start").assertExitStatus(2).err())
+        assertThat(fixture.runCommand("shard", "migrate", "start")
+                        .assertExitStatus(2)
+                        .err())
                 .contains("shard migrate configure");
 
         fixture.addShards(3, SLICE_COUNT);
-        assertThat(fixture.runCommand("shard", "migrate", "finish").assertExitStatus(1).err())
+        assertThat(fixture.runCommand("shard", "migrate", "finish")
+                        .assertExitStatus(1)
+                        .err())
                 .contains("shard migrate start");
         assertThat(runStep("start")).isEqualTo("ready");
         assertThat(runStep("start")).isEqualTo("ready");
@@ -93,7 +93,10 @@ class MigrationTest {
 
         assertThat(runStep("finish")).isEqualTo("sharded");
         SampleBook.loadFills(fixture, 3);
-        try (Cut cut = connectClient(getConfigFile()).getCutClient().createCut("end", "").join()) {
+        try (Cut cut = connectClient(getConfigFile())
+                .getCutClient()
+                .createCut("end", "")
+                .join()) {
             expectedRows = listRows(cut);
         }
     }
@@ -106,10 +109,13 @@ class MigrationTest {
 
     @Test
     void stepsAreRepeatableAndOnlyAbandonIsRefused() {
-        assertThat(List.of(runStep("start"), runStep("finish"), runStep("status"))).containsOnly("sharded");
+        assertThat(List.of(runStep("start"), runStep("finish"), runStep("status")))
+                .containsOnly("sharded");
         String config = readConfig();
 
-        assertThat(fixture.runCommand("shard", "migrate", "abandon", "--remove-servers").assertExitStatus(1).out())
+        assertThat(fixture.runCommand("shard", "migrate", "abandon", "--remove-servers")
+                        .assertExitStatus(1)
+                        .out())
                 .contains("already_sharded");
         assertThat(readConfig()).isEqualTo(config);
     }
@@ -121,7 +127,8 @@ class MigrationTest {
             fixture.runJson("cut", "get", earlier.getKey(), "--output", file);
             assertThat(file).hasSameBinaryContentAs(earlier.getValue());
             assertThat(exchangeBytes("/v1/cuts/" + earlier.getKey(), "")).isEqualTo(Files.readAllBytes(file));
-            assertThat(fixture.runCommand("cut", "get", earlier.getKey(), "--slices=1-2", "--output", file).err())
+            assertThat(fixture.runCommand("cut", "get", earlier.getKey(), "--slices=1-2", "--output", file)
+                            .err())
                     .contains("slices 1-2 do not exist; cut " + earlier.getKey() + " has slices 0-0");
         }
     }
@@ -131,7 +138,8 @@ class MigrationTest {
         CutClient cuts = cutTaker.getCutClient();
         try (Cut later = cuts.createCut("later", "").join();
                 Cut earlier = cuts.createCut("copying", "").join();
-                Cut last = cuts.getCut(later.getPosition(), new SliceRange(3, 3)).join()) {
+                Cut last =
+                        cuts.getCut(later.getPosition(), new SliceRange(3, 3)).join()) {
             assertThat(listRows(later)).isEqualTo(expectedRows);
             assertThat(List.of(earlier.getSliceCount(), later.getSliceCount())).containsExactly(1, SLICE_COUNT);
             assertThat(last.getChecksum()).isEqualTo(later.getChecksum());
@@ -148,14 +156,17 @@ class MigrationTest {
         assertThat(deskReader.readPositions(DESK, 0).join().value()).isEqualTo(deskRows);
         assertThat(accountReader.readPositions(1).join().value()).isEqualTo(accountRows);
         assertThat(sendRequest("/v1/positions?desk=desk-1", "").get("rows")).hasSameSizeAs(deskRows);
-        assertThat(sendRequest("/v1/positions?account_name=account-1", "").get("rows")).hasSameSizeAs(accountRows);
+        assertThat(sendRequest("/v1/positions?account_name=account-1", "").get("rows"))
+                .hasSameSizeAs(accountRows);
         assertThat(sendRequest("/v1/cuts", "{}").get("row_count").asInt()).isEqualTo(expectedRows.size());
     }
 
     @Test
     void snapshotHasAllSlicesAndComesFromTheBookAgain() {
         assertThat(Polling.waitUntil(TIMEOUT, () -> {
-                    try (BookSnapshot snapshot = snapshotBook.createSnapshot("snapshot-" + System.nanoTime()).join()) {
+                    try (BookSnapshot snapshot = snapshotBook
+                            .createSnapshot("snapshot-" + System.nanoTime())
+                            .join()) {
                         assertThat(snapshot.getSlices()).isEqualTo(SliceRange.ofAll(SLICE_COUNT));
                         assertThat(snapshot.getLocalRowCount()).isEqualTo(expectedRows.size());
                         return !snapshot.isDownloaded();
@@ -168,7 +179,8 @@ class MigrationTest {
     @Test
     void liveBookRendersWholeCutsAgain() {
         assertThat(Polling.waitUntil(TIMEOUT, () -> {
-                    try (Cut cut = cutBook.createCut("book-" + System.nanoTime(), "").join()) {
+                    try (Cut cut =
+                            cutBook.createCut("book-" + System.nanoTime(), "").join()) {
                         assertThat(listRows(cut)).isEqualTo(expectedRows);
                         return cutBook.getVerifiedPosition() == cut.getPosition();
                     }
@@ -178,7 +190,8 @@ class MigrationTest {
 
     @Test
     void bookOfFormat1FollowsTheChangesButTakesNoCut() {
-        assertThat(Polling.waitUntil(TIMEOUT, () -> listRows(format1Book).equals(expectedRows))).isTrue();
+        assertThat(Polling.waitUntil(TIMEOUT, () -> listRows(format1Book).equals(expectedRows)))
+                .isTrue();
         assertThatThrownBy(format1Book.createCut("format-1", "")::join).hasMessageContaining("only in format 2");
     }
 
@@ -197,7 +210,16 @@ class MigrationTest {
         for (String slices : List.of("0-3", "0,1-3")) {
             Path output = directory.resolve("risk-" + slices);
             fixture.runCommand(
-                            "risk", "watch", "--window=2", "--count=1", "--prices", pricesFile, "--output-directory", output, "--slices", slices)
+                            "risk",
+                            "watch",
+                            "--window=2",
+                            "--count=1",
+                            "--prices",
+                            pricesFile,
+                            "--output-directory",
+                            output,
+                            "--slices",
+                            slices)
                     .assertExitStatus(0);
             profits.add(JsonMapper.shared().readTree(output.resolve("latest")).at("/firm/profit_since_eod"));
         }
@@ -206,7 +228,9 @@ class MigrationTest {
     }
 
     private static String runStep(String step) {
-        return fixture.runJson("shard", "migrate", step, "--timeout=" + TIMEOUT.toSeconds() + "s").get("phase").asString();
+        return fixture.runJson("shard", "migrate", step, "--timeout=" + TIMEOUT.toSeconds() + "s")
+                .get("phase")
+                .asString();
     }
 
     private static void saveCuts() {
@@ -224,7 +248,9 @@ class MigrationTest {
     }
 
     private static LiveBook startBook(RuthvenClient client, int format) {
-        try (Cut cut = client.getCutClient().createCut("start-" + CLIENTS.size(), "", format).join()) {
+        try (Cut cut = client.getCutClient()
+                .createCut("start-" + CLIENTS.size(), "", format)
+                .join()) {
             return client.getHistoryClient().startLiveBook(cut);
         }
     }
@@ -238,7 +264,8 @@ class MigrationTest {
     private static List<PositionRow> listRows(Cut cut) {
         List<PositionRow> rows = new ArrayList<>();
         for (var row = cut.openCursor(); row.advance(); ) {
-            rows.add(new PositionRow(row.getAccountId(), row.getInstrumentId(), row.getDecimalQuantity(), row.getDecimalCash()));
+            rows.add(new PositionRow(
+                    row.getAccountId(), row.getInstrumentId(), row.getDecimalQuantity(), row.getDecimalCash()));
         }
         return rows;
     }
