@@ -30,9 +30,13 @@ public final class MigrationSimulation {
     private final SimulatedCluster cluster;
     private final SplittableRandom random;
 
+    /** Consecutive seeds start at each version in turn, and every third abandons a migration. */
+    private final long seed;
+
     public MigrationSimulation(long seed) {
         cluster = Simulation.drawCluster(new Scheduler(seed), ShardTopology.UNSHARDED);
         random = cluster.getRandom();
+        this.seed = seed;
     }
 
     /** Throws {@link AssertionError} at the first violation. */
@@ -52,7 +56,7 @@ public final class MigrationSimulation {
         workload.start(drawOperationInterval());
         SimulatedSubscriber subscriber =
                 new SimulatedSubscriber(cluster, cluster.startClient(ClientSettings.DEFAULT), 0, 0).start();
-        MigrationOperator migration = new MigrationOperator(cluster);
+        MigrationOperator migration = new MigrationOperator(cluster, seed % 3 == 0);
         migration.start();
         boolean hasVoterFaults = random.nextInt(3) > 0;
         runWithFaults(hasVoterFaults ? voterFaults : null, shardFaults, Simulation.FAULT_PHASE);
@@ -78,7 +82,7 @@ public final class MigrationSimulation {
 
     /** Returns a stopped workload, so that no request for a cut of format 1 is in flight at the drop. */
     private Workload runUnshardedPhase() {
-        int firstVersion = Math.min(StateMachine.VERSION, random.nextInt(1, StateMachine.VERSION + 2));
+        int firstVersion = 1 + Math.floorMod(seed, StateMachine.VERSION);
         cluster.getReplicas().forEach(replica -> replica.restartWithVersion(firstVersion));
         if (random.nextInt(4) == 0) {
             cluster.restartWithArchive();

@@ -5,43 +5,28 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ruthven.client.ClientSettings;
 import io.ruthven.client.RuthvenClient;
-import io.ruthven.client.config.ClusterConfig;
-import io.ruthven.client.config.ClusterProperties;
-import io.ruthven.client.config.ReplicaAddress;
-import io.ruthven.client.config.ShardAddress;
 import io.ruthven.client.config.ShardTopology;
 import io.ruthven.client.transport.Dialer;
 import io.ruthven.consensus.RaftSettings;
-import io.ruthven.consensus.ResumeRecord;
-import io.ruthven.history.HistorySettings;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.CheckpointSlices;
 import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CutInfo;
 import io.ruthven.protocol.command.DeleteHistory;
+import io.ruthven.protocol.command.DropLocalRows;
 import io.ruthven.protocol.command.PinEndOfDay;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.SetRetention;
-import io.ruthven.protocol.handshake.Token;
+import io.ruthven.protocol.command.StartMigration;
 import io.ruthven.protocol.slice.SliceRetention;
-import io.ruthven.server.Replica;
+import io.ruthven.protocol.wire.MigrationStatus;
 import io.ruthven.server.backup.OfflineBackup;
-import io.ruthven.server.security.Principal;
-import io.ruthven.server.security.PrincipalRegistry;
-import io.ruthven.server.security.Role;
 import io.ruthven.server.sequencer.admission.RestoredPlacement;
-import io.ruthven.server.sequencer.context.ReplicaListener;
-import io.ruthven.server.settings.FeedLimits;
-import io.ruthven.server.settings.ReplicaSettings;
-import io.ruthven.server.settings.ShardSettings;
 import io.ruthven.server.store.Backup;
 import io.ruthven.server.store.BackupDownload;
 import io.ruthven.server.store.FileSource;
 import io.ruthven.server.store.RemoteFileSource;
-import io.ruthven.server.store.StoreSettings;
-import io.ruthven.shard.ShardLimits;
-import io.ruthven.shard.ShardServer;
 import io.ruthven.shard.file.SliceBackup;
 import io.ruthven.shard.file.SliceCollector;
 import io.ruthven.shard.file.SliceDownload;
@@ -60,8 +45,6 @@ import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.MemoryDirectory;
 import io.ruthven.storage.log.LogReader;
 import io.ruthven.storage.sealed.SealedFileNames;
-import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
@@ -69,7 +52,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,7 +60,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Backs up a sharded cluster after a random workload under faults, and restores it to other shard servers. */
 class ShardedBackupScenarioTest {
     private static final int SLICE_COUNT = 8;
-    private static final int FIRST_RESTORED_SHARD_ID = 40;
+
     private static final UUID RESTORED_ID = new UUID(7, 7);
 
     private final MemoryDirectory backupDisk = new MemoryDirectory(1);
@@ -178,13 +160,68 @@ class ShardedBackupScenarioTest {
         assertThat(cluster.awaitResult(startSliceDownload(position))).isFalse();
     }
 
+    @Test
+    void backupOfAMigratedClusterRestoresTheCutsOfBothTopologies() {
+        startMigration();
+        finishMigration();
+        long position = downloadVoterFiles();
+        assertThat(cluster.awaitResult(startSliceDownload(position))).isTrue();
+
+        assertRestores(position, 3);
+    }
+
+    @Test
+    void offlineBackupWithoutSliceFilesRebuildsThemFromTheCheckpointOfTheMigration() {
+        startMigration();
+        finishMigration();
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.getReplicas().forEach(SimulatedReplica::losePower);
+
+        assertRestores(takeOfflineBackup(List.of(), true), 3);
+    }
+
+    @Test
+    void backupDuringAMigrationRestoresAnUnshardedCluster() {
+        startMigration();
+        long position = downloadVoterFiles();
+        assertThat(new Backup(backupDisk, position, step -> {}).findRetainedSlices())
+                .isNull();
+
+        RuthvenClient client = startRestoredCluster(position, 0);
+
+        assertCutsAreRestored(client, position);
+        assertThat(cluster.awaitResult(client.getMigrationStatus())).isEqualTo(MigrationStatus.UNSHARDED);
+    }
+
+    /** Ends with a stable slice checkpoint, and with cuts of both formats. */
+    private void startMigration() {
+        startCluster(1, ShardTopology.UNSHARDED);
+        bookFillsAndTakeCuts("unsharded");
+        cluster.addShardServers(SimulatedShardServer.createTopology(4, 3, SLICE_COUNT));
+        submitCommand(new StartMigration(SLICE_COUNT));
+        new ShardOperator(cluster).awaitServingShards();
+        bookFillsAndTakeCuts("copying");
+        new SliceFileAudit(cluster).awaitDurableFiles();
+    }
+
+    private void finishMigration() {
+        cluster.recordDrop(submitCommand(new DropLocalRows()));
+        bookFillsAndTakeCuts("sharded");
+    }
+
+    private void bookFillsAndTakeCuts(String requestId) {
+        Stream.generate(workload.getGenerator()::createFill).limit(20).forEach(this::submitCommand);
+        assertThat(cluster.awaitResult(operator.createCut(requestId))).isPresent();
+        closeDate();
+        recordCuts();
+    }
+
     private void startCluster(long seed) {
-        cluster = new SimulatedCluster(
-                new Scheduler(seed),
-                3,
-                RaftSettings.DEFAULT,
-                100,
-                SimulatedShardServer.createTopology(4, 3, SLICE_COUNT));
+        startCluster(seed, SimulatedShardServer.createTopology(4, 3, SLICE_COUNT));
+    }
+
+    private void startCluster(long seed, ShardTopology topology) {
+        cluster = new SimulatedCluster(new Scheduler(seed), 3, RaftSettings.DEFAULT, 100, topology);
         cluster.bootstrap();
         workload = new Workload(cluster);
         operator = cluster.startClient(ClientSettings.DEFAULT);
@@ -299,17 +336,7 @@ class ShardedBackupScenarioTest {
         cluster.getShards().forEach(SimulatedShardServer::eraseDisk);
         RuthvenClient client = startRestoredCluster(position, serverCount);
 
-        assertThat(expectedChecksums)
-                .hasSizeGreaterThan(3)
-                .allSatisfy((cutPosition, checksum) -> assertThat(
-                                cluster.awaitResult(client.getCutClient().getCut(cutPosition))
-                                        .getChecksum())
-                        .isEqualTo(checksum));
-        assertThat(cluster.awaitResult(client.getCutClient().createCut("restored", ""))
-                        .getRowCount())
-                .isEqualTo(cluster.getModel()
-                        .getRowsAt(Math.min(position, cluster.getModel().getPosition()))
-                        .size());
+        assertCutsAreRestored(client, position);
         long checkpointPosition =
                 cluster.awaitResult(client.submit(new CheckpointSlices(false))).position();
         for (int count = 0;
@@ -322,64 +349,34 @@ class ShardedBackupScenarioTest {
         }
     }
 
+    private void assertCutsAreRestored(RuthvenClient client, long position) {
+        assertThat(expectedChecksums)
+                .hasSizeGreaterThan(3)
+                .allSatisfy((cutPosition, checksum) -> assertThat(
+                                cluster.awaitResult(client.getCutClient().getCut(cutPosition))
+                                        .getChecksum())
+                        .isEqualTo(checksum));
+        assertThat(cluster.awaitResult(client.getCutClient().createCut("restored", ""))
+                        .getRowCount())
+                .isEqualTo(cluster.getModel()
+                        .getRowsAt(Math.min(position, cluster.getModel().getPosition()))
+                        .size());
+    }
+
     private RuthvenClient startRestoredCluster(long position, int serverCount) {
-        ShardTopology topology = ShardTopology.withDefaultDomains(
-                IntStream.range(FIRST_RESTORED_SHARD_ID, FIRST_RESTORED_SHARD_ID + serverCount)
-                        .mapToObj(ShardedBackupScenarioTest::createAddress)
-                        .toList(),
-                SLICE_COUNT);
-        ClusterProperties properties = new ClusterProperties(
-                List.of(createAddress(1)), List.of(), topology, false, null, "", "operator", Map.of());
-        PrincipalRegistry registry = PrincipalRegistry.EMPTY
-                .withToken(new Principal("operator", Role.ADMINISTRATOR), new Token("operator"))
-                .withToken(Principal.ofReplica(1), new Token(formatHost(1)));
-        for (ShardAddress shard : topology.shards()) {
-            registry = registry.withToken(Principal.ofShard(shard.getId()), new Token(formatHost(shard.getId())));
-        }
-        PrincipalRegistry principals = registry;
+        StandaloneCluster restored = new StandaloneCluster(cluster.getNetwork(), "restored", serverCount, SLICE_COUNT);
         MemoryDirectory voterDisk = new MemoryDirectory(2);
         new Backup(backupDisk, position, step -> {}).restoreReplica(voterDisk, 1, List.of(1), RESTORED_ID);
-        Replica unusedVoter = new Replica(
-                1,
-                ClusterConfig.of(() -> properties, new Token(formatHost(1))),
-                ReplicaSettings.createSmall(
-                        RaftSettings.DEFAULT, 1, 100, StoreSettings.TINY, HistorySettings.TINY, FeedLimits.TINY),
-                startProcess(formatHost(1)),
-                voterDisk,
-                ByteBuffer.allocate(ResumeRecord.SIZE_BYTES),
-                () -> principals,
-                ReplicaListener.NONE);
-        RestoredPlacement.placeCopies(topology.shards(), SLICE_COUNT).forEach((shardId, slices) -> {
+        restored.startVoter(voterDisk);
+        RestoredPlacement.placeCopies(restored.topology.shards(), SLICE_COUNT).forEach((shardId, slices) -> {
             MemoryDirectory disk = new MemoryDirectory(shardId);
             openSlices(position).selectSlices(slices).restoreServer(disk, shardId, RESTORED_ID);
-            ShardServer unusedServer = new ShardServer(
-                    shardId,
-                    ClusterConfig.of(() -> properties, new Token(formatHost(shardId))),
-                    new ShardSettings(1, 1, 1, 4, 1L << 30),
-                    new ShardLimits(1000, StoreSettings.TINY, 0, 1L << 30),
-                    startProcess(formatHost(shardId)),
-                    disk,
-                    () -> principals);
+            restored.startShardServer(shardId, disk);
         });
-        SimulatedProcess process = startProcess("restored-client");
-        return new RuthvenClient(
-                process,
-                process.startEventLoop("client", 0),
-                ClusterConfig.of(() -> properties, new Token("operator")),
-                ClientSettings.DEFAULT);
-    }
-
-    private static ReplicaAddress createAddress(int id) {
-        return new ReplicaAddress(id, InetSocketAddress.createUnresolved(formatHost(id), 1), null);
-    }
-
-    private static String formatHost(int id) {
-        return "restored-" + id;
+        return restored.startClient();
     }
 
     private SimulatedProcess startProcess(String host) {
-        return new SimulatedProcess(cluster.getNetwork(), host, failure -> {
-            throw new AssertionError(host + " crashed: " + failure, failure);
-        });
+        return StandaloneCluster.startProcess(cluster.getNetwork(), host);
     }
 }

@@ -9,6 +9,7 @@ import io.ruthven.protocol.command.CheckpointSlices;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.slice.SliceRetention;
+import io.ruthven.protocol.wire.RetainedSlices;
 import io.ruthven.protocol.wire.SliceStatus;
 import io.ruthven.server.store.Backup;
 import io.ruthven.server.store.BackupDownload;
@@ -50,16 +51,18 @@ record ClusterBackup(
     /** Returns the verified backup at or above {@code minPosition}, or null if no attempt has yielded intact files. */
     @Nullable
     Backup downloadFiles(long minPosition) {
-        boolean isSharded = isSharded();
+
         for (int count = 0; count < MAX_DOWNLOAD_COUNT; count++) {
             Backup backup = downloadVoterFiles(minPosition);
             if (!backup.deleteCorruptFiles()) {
                 continue;
             }
-            if (!isSharded) {
+            // A migration may have ended at any time, so only the checkpoint tells whether it lacks the rows.
+            RetainedSlices retained = isSharded() ? backup.findRetainedSlices() : null;
+            if (retained == null) {
                 return backup;
             }
-            SliceBackup slices = new SliceBackup(directory, backup.readRetainedSlices(), workers, progressListener);
+            SliceBackup slices = new SliceBackup(directory, retained, workers, progressListener);
             if (!new SliceDownload(client, slices, timeout).downloadFiles().join()) {
                 progressListener.accept(
                         "the cluster has released a slice checkpoint; continuing with a later checkpoint");

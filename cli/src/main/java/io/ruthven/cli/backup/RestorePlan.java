@@ -56,7 +56,8 @@ record RestorePlan(
         if (config.getShards().isEmpty() != (sliceCount == 0)) {
             throw new UsageException(
                     sliceCount == 0
-                            ? "--config lists shard servers, but the backup is of a cluster without any"
+                            ? "--config lists shard servers, but the backup is of a cluster without any, or from before the end of"
+                                    + " its migration; remove the shard. and slices lines, restore, and migrate again"
                             : "the backup is of a sharded cluster, but --config lists no shard servers");
         }
         if (sliceCount != 0 && config.getSliceCount() != sliceCount) {

@@ -6,6 +6,7 @@ import io.ruthven.protocol.wire.RetainedSlices;
 import io.ruthven.rows.position.PositionSettings;
 import io.ruthven.rows.position.PositionStore;
 import io.ruthven.state.StateMachine;
+import io.ruthven.state.catalog.ShardCatalog;
 import io.ruthven.state.catalog.SliceStatuses;
 import io.ruthven.state.history.InMemoryFillHistory;
 import io.ruthven.storage.file.CorruptFileException;
@@ -85,8 +86,14 @@ public record Backup(DataDirectory directory, long position, Consumer<String> pr
 
     /** Loads the checkpoint, which must be that of a sharded cluster. It reads no history. */
     public RetainedSlices readRetainedSlices() {
+        return Objects.requireNonNull(findRetainedSlices());
+    }
+
+    /** Like {@link #readRetainedSlices}, and returns null if the checkpoint has the rows itself. */
+    public @Nullable RetainedSlices findRetainedSlices() {
         StateMachine state = readState();
-        return SliceStatuses.listRetainedSlices(Objects.requireNonNull(state.findShardCatalog()), state.getLog());
+        ShardCatalog shards = state.findShardCatalog();
+        return shards == null ? null : SliceStatuses.listRetainedSlices(shards, state.getLog());
     }
 
     private StateMachine readState() {

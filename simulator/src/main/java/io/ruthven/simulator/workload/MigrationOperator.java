@@ -24,13 +24,13 @@ public final class MigrationOperator {
     private boolean isAbandonmentDue;
     private boolean isFinished;
 
-    public MigrationOperator(SimulatedCluster cluster) {
+    public MigrationOperator(SimulatedCluster cluster, boolean abandonsFirstAttempt) {
         this.cluster = cluster;
         SplittableRandom random = cluster.getRandom();
         administrator = cluster.startClient(ClientSettings.DEFAULT).getUncheckedClient();
         long allowance = random.nextBoolean() ? StartSharding.MAX_ALLOWANCE : 1L << random.nextInt(12, 20);
         start = new StartMigration(new StartSharding(cluster.getTopology().sliceCount(), allowance));
-        isAbandonmentDue = random.nextInt(4) == 0;
+        isAbandonmentDue = abandonsFirstAttempt;
         cluster.getShards().forEach(server -> server.setMayBeAbandoned(isAbandonmentDue));
     }
 
