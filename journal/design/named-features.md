@@ -2,7 +2,7 @@
 
 **Decision.** A rule tests a named `Feature`, also for state machine versions 2 and 3. The code of the old rules stays beside the new.
 
-**Problem.** About 95 conditions in `state` compared the version with 1, 2 or 3. A reader could not tell which of them belonged together, or which behaviour each selected.
+**Problem.** About 80 conditions in `state` compared the version with 1, 2 or 3. A reader could not tell which of them belonged together, or which behaviour each selected.
 
 | Option | Outcome |
 | --- | --- |
