@@ -7,7 +7,7 @@ import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.rows.cut.CutSource;
 import io.ruthven.state.booking.BookingReplay;
-import io.ruthven.state.booking.context.HistoryRecorder;
+import io.ruthven.state.booking.context.RecordDecoder;
 import io.ruthven.state.catalog.LogState;
 import io.ruthven.state.catalog.ShardCatalog;
 import io.ruthven.state.feed.ChangeExtractor;
@@ -48,7 +48,7 @@ final class HistoryReplay {
 
     /** The ledger that a genesis in the batch replaces is empty, so it declines the later fills of that batch. */
     void replayBatch(RecordedBatch batch) {
-        bookings.replayBatch(batch, record -> replayEntry(HistoryRecorder.decodeEntry(record)));
+        bookings.replayBatch(batch, record -> replayEntry(RecordDecoder.decodeEntry(record)));
         updateChangeDigests(batch);
         int lastIndex = batch.getRecordCount() - 1;
         if (lastIndex >= 0 && batch.isFill(lastIndex)) {

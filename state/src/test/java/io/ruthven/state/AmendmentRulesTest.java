@@ -19,7 +19,7 @@ import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.history.HistoryEntry;
-import io.ruthven.state.booking.context.HistoryRecorder;
+import io.ruthven.state.booking.context.RecordDecoder;
 import io.ruthven.state.history.HistoryCursor;
 import io.ruthven.state.history.PrincipalExpander;
 import java.math.BigDecimal;
@@ -116,7 +116,7 @@ class AmendmentRulesTest {
         HistoryCursor cursor = state.history.openCursor(firstPosition, firstPosition + principals.size() - 1);
         List<HistoryEntry> entries = Stream.generate(cursor::readNext)
                 .takeWhile(Objects::nonNull)
-                .map(record -> HistoryRecorder.decodeEntry(expander.expandRecord(record)))
+                .map(record -> RecordDecoder.decodeEntry(expander.expandRecord(record)))
                 .toList();
         assertThat(entries.stream().map(HistoryEntry::principal).filter(name -> !name.isEmpty()))
                 .isEqualTo(principals);

@@ -30,7 +30,7 @@ import io.ruthven.rows.cut.CutSource;
 import io.ruthven.rows.cut.RenderedCut;
 import io.ruthven.rows.position.PositionSettings;
 import io.ruthven.rows.position.PositionStore;
-import io.ruthven.state.booking.context.HistoryRecorder;
+import io.ruthven.state.booking.context.RecordDecoder;
 import io.ruthven.state.catalog.StoredCatalog;
 import io.ruthven.state.catalog.StoredFile;
 import io.ruthven.state.history.FillHistory;
@@ -336,7 +336,7 @@ final class StateFixture implements StateListener {
         List<HistoryEntry> entries = new ArrayList<>();
         HistoryCursor cursor = history.openCursor(firstPosition, machine.getPosition());
         for (HistoryRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
-            Optional.ofNullable(HistoryRecorder.decodeEntry(record)).ifPresent(entries::add);
+            Optional.ofNullable(RecordDecoder.decodeEntry(record)).ifPresent(entries::add);
         }
         return entries;
     }

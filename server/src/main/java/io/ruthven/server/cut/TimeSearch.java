@@ -5,7 +5,7 @@ import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.state.StateMachine;
-import io.ruthven.state.booking.context.HistoryRecorder;
+import io.ruthven.state.booking.context.RecordDecoder;
 import io.ruthven.state.catalog.LogState.TimeReset;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryCursor;
@@ -106,7 +106,7 @@ public final class TimeSearch {
         for (long position = firstPosition; position <= lastPosition; position++) {
             for (HistoryCursor cursor : history.openParallelCursors(position, position)) {
                 for (HistoryRecord record = cursor.readNext(); record != null; record = cursor.readNext()) {
-                    HistoryEntry entry = HistoryRecorder.decodeEntry(record);
+                    HistoryEntry entry = RecordDecoder.decodeEntry(record);
                     if (entry != null) {
                         return entry.timestampMicros();
                     }

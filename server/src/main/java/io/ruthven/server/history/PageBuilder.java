@@ -16,7 +16,7 @@ import io.ruthven.protocol.history.HistoryFilter;
 import io.ruthven.protocol.history.HistoryPage;
 import io.ruthven.protocol.history.RecordKind;
 import io.ruthven.protocol.history.RowChange;
-import io.ruthven.state.booking.context.HistoryRecorder;
+import io.ruthven.state.booking.context.RecordDecoder;
 import io.ruthven.state.history.HistoryRecord;
 import java.util.List;
 
@@ -101,7 +101,7 @@ final class PageBuilder {
     }
 
     private void offerEntry(HistoryRecord record, boolean matchesDate) {
-        HistoryEntry entry = HistoryRecorder.decodeEntry(record);
+        HistoryEntry entry = RecordDecoder.decodeEntry(record);
         if (entry != null && entry.command() instanceof OpeningBatch batch) {
             offerOpenings(entry, batch, matchesDate);
             return;

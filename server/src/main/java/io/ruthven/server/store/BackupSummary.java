@@ -7,7 +7,7 @@ import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.state.StateMachine;
-import io.ruthven.state.booking.context.HistoryRecorder;
+import io.ruthven.state.booking.context.RecordDecoder;
 import io.ruthven.state.history.HistoryRecord;
 import io.ruthven.state.history.HistorySegment;
 import io.ruthven.storage.file.DataDirectory;
@@ -63,7 +63,7 @@ public record BackupSummary(UUID clusterId, long position, int sliceCount, List<
     private static void collectId(HistoryRecord record, Map<Long, List<FillId>> idsByPosition) {
         List<FillId> ids = idsByPosition.get(record.getPosition());
         if (ids != null) {
-            HistoryEntry entry = HistoryRecorder.decodeEntry(record);
+            HistoryEntry entry = RecordDecoder.decodeEntry(record);
             if (entry != null && entry.command() instanceof Booking booking) {
                 ids.add(booking.id());
             }

@@ -20,8 +20,8 @@ import io.ruthven.protocol.command.WatchTarget;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.state.booking.action.CorporateActionPlan;
 import io.ruthven.state.booking.context.BookingContext;
-import io.ruthven.state.booking.context.HistoryRecorder;
 import io.ruthven.state.booking.context.IdentityCheck;
+import io.ruthven.state.booking.context.RecordDecoder;
 import io.ruthven.state.booking.context.RejectionException;
 import io.ruthven.state.booking.context.RemoteRows;
 import io.ruthven.state.catalog.Catalogs;
@@ -126,7 +126,7 @@ public final class ReadPredictor {
         CompletableFuture<Optional<HistoryRecord>> lookup = context.recorder().findBookingAsync(originalId);
         if (lookup.isDone() && !lookup.isCompletedExceptionally()) {
             lookup.join()
-                    .map(HistoryRecorder::decodeBooking)
+                    .map(RecordDecoder::decodeBooking)
                     .ifPresent(original ->
                             original.changes().forEach(change -> predictChange((Booking) original.command(), change)));
         }

@@ -6,7 +6,7 @@ import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.state.booking.action.OpenHistory;
 import io.ruthven.state.booking.context.BookingContext;
-import io.ruthven.state.booking.context.HistoryRecorder;
+import io.ruthven.state.booking.context.RecordDecoder;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.catalog.LogState;
 import io.ruthven.state.catalog.ReferenceCatalog;
@@ -143,7 +143,7 @@ public final class Version2Units {
         try {
             // No row can be retired directly after the genesis, where an upgrade has its checkpoint.
             FillHistory.scanRecords(context.history(), activationPosition + 2, lastPosition, record -> {
-                HistoryEntry entry = HistoryRecorder.isFill(record) ? null : HistoryRecorder.decodeEntry(record);
+                HistoryEntry entry = RecordDecoder.isFill(record) ? null : RecordDecoder.decodeEntry(record);
                 if (entry != null) {
                     consumer.accept(entry);
                 }

@@ -23,7 +23,7 @@ import io.ruthven.server.copy.PublishedBatch;
 import io.ruthven.server.sequencer.apply.Applier;
 import io.ruthven.server.sequencer.context.ReplicaListener;
 import io.ruthven.state.StateMachine;
-import io.ruthven.state.booking.context.HistoryRecorder;
+import io.ruthven.state.booking.context.RecordDecoder;
 import io.ruthven.state.history.HistoryRecord;
 import io.ruthven.state.history.PreloadedRecords;
 import io.ruthven.state.prepare.BatchParser;
@@ -327,7 +327,7 @@ public final class SubmittedBatch {
         PreloadedRecords records = commands.getPreloadedRecords();
         if (startsEntry && !hasAction && records != null && commands.getCommand(0) instanceof Reversal reversal) {
             HistoryRecord record = records.findRecord(reversal.originalId(), PreloadedRecords.BOOKING_REVISION);
-            HistoryEntry original = record == null ? null : HistoryRecorder.decodeEntry(record);
+            HistoryEntry original = record == null ? null : RecordDecoder.decodeEntry(record);
             hasAction = original != null && original.command() instanceof CorporateAction;
             startsEntry = original == null || hasAction;
         }

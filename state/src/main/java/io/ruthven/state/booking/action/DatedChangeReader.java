@@ -14,7 +14,7 @@ import io.ruthven.protocol.history.RecordKind;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.state.booking.context.ChainLink;
 import io.ruthven.state.booking.context.DatedChange;
-import io.ruthven.state.booking.context.HistoryRecorder;
+import io.ruthven.state.booking.context.RecordDecoder;
 import io.ruthven.state.history.EntryAnnotation;
 import io.ruthven.state.history.HistoryRecord;
 import java.util.ArrayList;
@@ -61,7 +61,7 @@ public final class DatedChangeReader implements Consumer<HistoryRecord> {
             readChainRecord(record);
         } else if (kind == RecordKind.COMMAND
                 || (kind == RecordKind.FILL && !OpenHistory.isOtherFill(value, instrumentId))) {
-            readEntry(Objects.requireNonNull(HistoryRecorder.decodeEntry(record)));
+            readEntry(Objects.requireNonNull(RecordDecoder.decodeEntry(record)));
         }
     }
 

@@ -21,7 +21,7 @@ import io.ruthven.protocol.history.RecordKind;
 import io.ruthven.protocol.history.RowChange;
 import io.ruthven.state.booking.context.BookingContext;
 import io.ruthven.state.booking.context.DatedChange;
-import io.ruthven.state.booking.context.HistoryRecorder;
+import io.ruthven.state.booking.context.RecordDecoder;
 import io.ruthven.state.catalog.Catalogs;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryRecord;
@@ -295,7 +295,7 @@ public final class OpenHistory {
             value.wrap(record.getBuffer(), record.getValueOffset(), record.getValueLength());
             boolean isNeeded = !catalogs.getClosedDates().isClosed(record.getTradeDate())
                     && (RecordKind.readTag(value) != RecordKind.FILL || !isOtherFill(value, instrumentId));
-            HistoryEntry entry = isNeeded ? HistoryRecorder.decodeEntry(record) : null;
+            HistoryEntry entry = isNeeded ? RecordDecoder.decodeEntry(record) : null;
             if (entry != null && entry.result().status() == Status.APPLIED && entry.command() instanceof Booking) {
                 consumer.accept(entry);
             }

@@ -26,7 +26,7 @@ public record ChainLink(FillId rootId, int depth) {
         ByteReader key = new ByteReader(record.getBuffer(), record.getKeyOffset(), record.getKeyLength());
         FillId id = FillId.decode(key);
         if (key.readVarLong() == REVISION) {
-            consumer.accept(id, ChainLink.decode(HistoryRecorder.openChainValue(record)));
+            consumer.accept(id, ChainLink.decode(RecordDecoder.openChainValue(record)));
         }
     }
 }

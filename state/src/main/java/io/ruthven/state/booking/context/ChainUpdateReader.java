@@ -44,14 +44,14 @@ public final class ChainUpdateReader implements Consumer<HistoryRecord> {
 
     @Override
     public void accept(HistoryRecord record) {
-        if (HistoryRecorder.isFill(record)) {
+        if (RecordDecoder.isFill(record)) {
             return;
         }
         if (record.getPosition() != position) {
             finishPosition();
             position = record.getPosition();
         }
-        HistoryEntry entry = HistoryRecorder.decodeEntry(record);
+        HistoryEntry entry = RecordDecoder.decodeEntry(record);
         if (entry == null && record.getKeyLength() > 0) {
             ChainLink.readLink(
                     record,

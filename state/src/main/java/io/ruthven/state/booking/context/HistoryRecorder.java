@@ -6,7 +6,6 @@ import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Amendment;
 import io.ruthven.protocol.command.Booking;
-import io.ruthven.protocol.command.Cancel;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.Feature;
@@ -336,7 +335,7 @@ public final class HistoryRecorder {
             }
         }
         HistoryRecord found = findRecord(id, revision);
-        return found == null ? null : decoder.apply(openChainValue(found));
+        return found == null ? null : decoder.apply(RecordDecoder.openChainValue(found));
     }
 
     /** Requires that the revision exists. */
@@ -396,48 +395,7 @@ public final class HistoryRecorder {
     /** Returns the entry of the applied booking with this identity, or null if there is none in an open date. */
     public @Nullable HistoryEntry findBooking(FillId id) {
         HistoryRecord found = findRecord(id, BOOKING_REVISION);
-        return found == null ? null : decodeBooking(found);
-    }
-
-    /** Does {@link #decodeEntry} for a booking's own record, where a cancel's quantity follows what other readers decode. */
-    public static HistoryEntry decodeBooking(HistoryRecord record) {
-        HistoryEntry entry = Objects.requireNonNull(decodeEntry(record));
-        if (!(entry.command() instanceof Cancel cancel)) {
-            return entry;
-        }
-        ByteWriter decoded = new ByteWriter();
-        HistoryEntry.writeHead(decoded, entry.timestampMicros(), entry.principal(), cancel, entry.result());
-        HistoryEntry.writeTail(decoded, EncodedChanges.of(entry.changes()), 0, false);
-        ByteReader value = openValue(record);
-        value.skip(decoded.getLength());
-        Cancel complete = new Cancel(
-                cancel.id(),
-                cancel.originalId(),
-                cancel.accountId(),
-                cancel.instrumentId(),
-                cancel.isOriginalDateAssumed(),
-                ChangeDates.isPrecededByQuantity(value) ? Decimals.readDecimal(value) : BigDecimal.ZERO);
-        return new HistoryEntry(
-                entry.position(),
-                entry.timestampMicros(),
-                entry.principal(),
-                complete,
-                entry.result(),
-                entry.changes(),
-                false);
-    }
-
-    public static boolean isFill(HistoryRecord record) {
-        return RecordKind.readTag(openValue(record)) == RecordKind.FILL;
-    }
-
-    public static @Nullable HistoryEntry decodeEntry(HistoryRecord record) {
-        return HistoryEntry.decode(
-                record.getPosition(),
-                record.getBuffer(),
-                record.getKeyOffset(),
-                record.getKeyLength(),
-                record.getValueLength());
+        return found == null ? null : RecordDecoder.decodeBooking(found);
     }
 
     /** Does {@link #findRecordAsync} and may block. The result is valid until the next call. */
@@ -462,16 +420,6 @@ public final class HistoryRecorder {
     private int writeKey(FillId id, int revision) {
         record.clear();
         return ChainKeys.writeKey(record, id, revision).getLength();
-    }
-
-    private static ByteReader openValue(HistoryRecord found) {
-        return new ByteReader(found.getBuffer(), found.getValueOffset(), found.getValueLength());
-    }
-
-    public static ByteReader openChainValue(HistoryRecord found) {
-        ByteReader value = openValue(found);
-        RecordKind.readTag(value);
-        return value;
     }
 
     /** Like the lookups above, uses the key at the start of {@link #record}. */

@@ -9,7 +9,7 @@ import io.ruthven.protocol.command.Split;
 import io.ruthven.state.booking.action.ActionRules;
 import io.ruthven.state.booking.action.OpenHistory;
 import io.ruthven.state.booking.context.BookingContext;
-import io.ruthven.state.booking.context.HistoryRecorder;
+import io.ruthven.state.booking.context.RecordDecoder;
 import io.ruthven.state.catalog.ReferenceCatalog;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +29,7 @@ public final class PlanFactory {
         if (booking instanceof Reversal reversal) {
             return context.recorder()
                     .findBookingAsync(reversal.originalId())
-                    .thenApply(record -> record.map(HistoryRecorder::decodeBooking)
+                    .thenApply(record -> record.map(RecordDecoder::decodeBooking)
                             .filter(entry -> entry.command() instanceof Split || entry.command() instanceof Expiry)
                             .map(entry ->
                                     new PlanSubject(booking, (CorporateAction) entry.command(), entry.position())));

@@ -10,7 +10,7 @@ import io.ruthven.protocol.command.FillId;
 import io.ruthven.protocol.command.Trade;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.state.booking.context.BookingContext;
-import io.ruthven.state.booking.context.HistoryRecorder;
+import io.ruthven.state.booking.context.RecordDecoder;
 import io.ruthven.state.catalog.Attempt;
 import io.ruthven.state.history.FillHistory;
 import java.util.ArrayList;
@@ -166,7 +166,7 @@ public final class AttemptOrder {
     private List<FillId> readMemberIds(long groupPosition) {
         List<FillId> memberIds = new ArrayList<>();
         FillHistory.scanRecords(context.history(), groupPosition, groupPosition, record -> {
-            HistoryEntry entry = HistoryRecorder.decodeEntry(record);
+            HistoryEntry entry = RecordDecoder.decodeEntry(record);
             if (entry != null && !entry.continuation() && entry.command() instanceof Trade member) {
                 memberIds.add(member.id());
             }

@@ -12,6 +12,7 @@ import io.ruthven.state.booking.context.ChainUpdateReader;
 import io.ruthven.state.booking.context.HistoryRecorder;
 import io.ruthven.state.booking.context.IdentityCheck;
 import io.ruthven.state.booking.context.RecentFills;
+import io.ruthven.state.booking.context.RecordDecoder;
 import io.ruthven.state.history.ChainUpdate;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryRecord;
@@ -191,7 +192,7 @@ public final class ChainPreloader {
             if (booking.isEmpty()) {
                 return COMPLETED;
             }
-            return HistoryRecorder.isFill(booking.get())
+            return RecordDecoder.isFill(booking.get())
                     ? preloadRevisions(id, 0, 1, isAmended)
                     : preloadRoot(id, isAmended);
         });
@@ -222,7 +223,7 @@ public final class ChainPreloader {
         return preloadRecord(id, ChainLink.REVISION)
                 .thenCompose(link -> link.isPresent()
                         ? preloadChain(
-                                ChainLink.decode(HistoryRecorder.openChainValue(link.get()))
+                                ChainLink.decode(RecordDecoder.openChainValue(link.get()))
                                         .rootId(),
                                 isAmended)
                         : preloadRevisions(id, 0, 1, false));
@@ -247,7 +248,7 @@ public final class ChainPreloader {
                 || !RecordedSteps.needsSteps(
                         context,
                         rootId,
-                        Chain.State.decode(HistoryRecorder.openChainValue(last)).cancelled())
+                        Chain.State.decode(RecordDecoder.openChainValue(last)).cancelled())
                 || !scannedRootIds.add(rootId)) {
             return COMPLETED;
         }

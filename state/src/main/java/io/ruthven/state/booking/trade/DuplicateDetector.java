@@ -8,9 +8,9 @@ import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.state.booking.context.BookingContext;
-import io.ruthven.state.booking.context.HistoryRecorder;
 import io.ruthven.state.booking.context.IdentityCheck;
 import io.ruthven.state.booking.context.RecentFills;
+import io.ruthven.state.booking.context.RecordDecoder;
 import io.ruthven.state.history.FillHistory;
 import io.ruthven.state.history.HistoryRecord;
 import io.ruthven.state.prepare.FillList;
@@ -157,7 +157,7 @@ public final class DuplicateDetector {
                 .thenCompose(unused -> {
                     List<Optional<HistoryEntry>> originals = new ArrayList<>();
                     for (int index = 0; index < bookings.size(); index++) {
-                        originals.add(records.get(index).join().map(HistoryRecorder::decodeBooking));
+                        originals.add(records.get(index).join().map(RecordDecoder::decodeBooking));
                     }
                     Result result = IdentityCheck.findResult(
                             bookings, originals, context.catalogs().getClosedDates());
@@ -174,7 +174,7 @@ public final class DuplicateDetector {
         return context.recorder()
                 .findRecordAsync(bookings.get(0).id(), AliasRules.ORDER_REVISION)
                 .thenCompose(order ->
-                        order.isPresent() && aliasRules.isOtherExecution(HistoryRecorder.openChainValue(order.get()))
+                        order.isPresent() && aliasRules.isOtherExecution(RecordDecoder.openChainValue(order.get()))
                                 ? COMPLETED
                                 : setResult(commandIndex, bookings, result));
     }

@@ -18,7 +18,7 @@ import io.ruthven.state.booking.context.BookingContext;
 import io.ruthven.state.booking.context.BookingRecords;
 import io.ruthven.state.booking.context.ChainLink;
 import io.ruthven.state.booking.context.Delta;
-import io.ruthven.state.booking.context.HistoryRecorder;
+import io.ruthven.state.booking.context.RecordDecoder;
 import io.ruthven.state.booking.context.RejectionException;
 import io.ruthven.state.history.HistoryRecord;
 import io.ruthven.state.prepare.AmendmentEffects;
@@ -56,7 +56,7 @@ public final class StatelessRules implements BookingPlanner {
     @Override
     public @Nullable AmendmentEffects planAmendment(
             Amendment amendment, HistoryRecord original, ReferenceView reference) {
-        if (!HistoryRecorder.isFill(original)
+        if (!RecordDecoder.isFill(original)
                 || amendment.id().getEpochDay() < original.getTradeDate()
                 || mayBeRebooked(amendment.id())
                 || mayBeRebooked(amendment.originalId())) {
