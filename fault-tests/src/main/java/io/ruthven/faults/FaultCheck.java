@@ -103,6 +103,12 @@ public final class FaultCheck implements Callable<Integer> {
                     "The same for all other faults. With --config, it applies for this long after each line of input.")
     private Duration maxGap = DEFAULT_MAX_GAP;
 
+    @Option(
+            names = "--max-recovery",
+            description =
+                    "The longest allowed time from a fault's end until every server is active, every gateway, stream and live book has advanced, and a cut is delivered.")
+    private Duration maxRecovery = Duration.ofMinutes(2);
+
     @Option(names = "--rate", description = "Operations per second; 97%% are single fills.")
     private int rate = 250_000;
 
@@ -211,15 +217,18 @@ public final class FaultCheck implements Callable<Integer> {
                                 leaderOffset == 0 ? "the leader" : "a follower",
                                 durationMs,
                                 workload.getEventCounts().get("applied")));
-                cluster.injectFault(
+                long endNs = cluster.injectFault(
                         fault,
                         leaderOffset,
                         Duration.ofMillis(durationMs),
                         workload::probeMinority,
                         workload::waitForProgress);
+                long activeMs = Duration.ofNanos(System.nanoTime() - endNs).toMillis();
                 workload.waitForProgress();
-                printEvent(describeGap(
-                        workload.recordOutage(fault.name(), fault.keepsMajority() ? maxFailoverGap : maxGap)));
+                Duration recovery = workload.recordRecovery(fault.name(), endNs, maxRecovery);
+                Duration gap = workload.recordOutage(fault.name(), fault.keepsMajority() ? maxFailoverGap : maxGap);
+                printEvent("%s; after the fault's end, all servers active in %d ms, full progress in %d ms"
+                        .formatted(describeGap(gap), activeMs, recovery.toMillis()));
             }
             return finishHistory(workload);
         }

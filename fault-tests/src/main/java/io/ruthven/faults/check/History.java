@@ -82,6 +82,6 @@ public record History(
      */
     public record Denial(String message, long position, long deletedPosition) {}
 
-    /** The longest time between two acknowledgements to one gateway during a fault. */
+    /** The longest time between two acknowledgements to one gateway during a fault, or the time of the recovery from it. */
     public record Outage(String faultName, Duration gap, Duration maxGap) {}
 }

@@ -78,8 +78,9 @@ public final class FaultyCluster implements AutoCloseable {
      * @param leaderOffset 0 to target the leader, or the distance from its ID to that of a follower
      * @param minorityProbe called with the ID of a replica while that replica must not acknowledge anything
      * @param progressCheck called while the fault lasts, if the cluster must work despite it
+     * @return the {@link System#nanoTime} of the fault's end, before the stopped processes start again
      */
-    public void injectFault(
+    public long injectFault(
             Fault fault, int leaderOffset, Duration duration, IntConsumer minorityProbe, Runnable progressCheck)
             throws IOException, InterruptedException {
         int targetIndex = voters.getVoterIds().indexOf(cluster.waitForLeader()) + leaderOffset;
@@ -165,6 +166,7 @@ public final class FaultyCluster implements AutoCloseable {
         if (fault.keepsMajority() && fault != Fault.KILL_ALL_SHARDS) {
             progressCheck.run();
         }
+        long endNs = System.nanoTime();
         network.unblockAll();
         List<LocalReplica> stopped = switch (fault) {
             case PAUSE,
@@ -207,6 +209,7 @@ public final class FaultyCluster implements AutoCloseable {
             ShardDiskFaults.setDrained(cluster, domain.get(0), false);
         }
         cluster.waitUntilActive();
+        return endNs;
     }
 
     @Override

@@ -221,6 +221,13 @@ public final class Workload implements AutoCloseable {
         return gap;
     }
 
+    /** Records and returns the time since the {@link System#nanoTime} {@code faultEndNs}. */
+    public Duration recordRecovery(String faultName, long faultEndNs, Duration maxRecovery) {
+        Duration recovery = Duration.ofNanos(System.nanoTime() - faultEndNs);
+        recorder.outages.add(new History.Outage("the recovery from " + faultName, recovery, maxRecovery));
+        return recovery;
+    }
+
     /** Returns the number of positions by which each stream and the live book trail the latest result. */
     public SortedMap<String, Long> getConsumerLags() {
         SortedMap<String, Long> lags = consumers.getPositions();
