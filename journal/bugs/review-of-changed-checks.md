@@ -8,7 +8,7 @@ The question for each: is it as strict as before?
 | Change | Verdict |
 | --- | --- |
 | `ReferenceModel.mayBeUnknown` accepts `out_of_order` for a command other than a booking that applied under version 1 | The model was wrong: version 1 retains no result, and a second evaluation would undo a later update. No test showed that, so `AttemptOrderTest.retryOfAnUpdateOfVersion1IsUnknownAfterTheUpgrade` now does, and that the model refuses the answer for a later update |
-| A third of the sharded seeds delete history, and confine disk faults to one failure domain | The limit is right: seed 23 had destroyed all three copies after a deletion, which `docs/slice-files.md` excludes from the promise. But only about 16 of 24 seeds could still damage every copy, so the test now runs 36. No seed damages two copies in different domains after a deletion, although that is promised too |
+| A third of the sharded seeds delete history, and confine disk faults to one failure domain | The limit is right: seed 23 had destroyed all three copies after a deletion, which `docs/slice-files.md` excludes from the promise. But only about 16 of 24 seeds could still damage every copy, so the test now runs 36. Half of those seeds, and `LostCopiesScenarioTest`, have since been made to damage two copies in different domains, which is promised too |
 | Each seed must inject one kind of fault | Stricter. It adds to the drawn faults, and the coverage assertions are unchanged |
 | Two thirds of the seeds stage nearly every action | Accepted. Fewer seeds plan inline, but `ShardedDifferentialTest` compares both ways at every position |
 | `DeploymentTest` omits a file that disappears during its listing | As strict. Each directory must still have a file, and each file its mode |
@@ -19,6 +19,7 @@ The question for each: is it as strict as before?
 | `TopologyComparison` omits `DeleteHistory` | It was refused on shard servers before. `ShardedHistoryScenarioTest` and the sharded seeds cover it |
 | Tests of refusals on a sharded cluster are gone: backup, `eod`, past cuts, deletion, Kafka, large splits | Each feature exists and has a test |
 | The tests of aliases start at version 3, and `ShardedDifferentialTest` expects no aliased group to apply | As strict. A cluster that began with version 4, as every sharded one did, now rejects them, and the test asserts that. `DifferentialTest` runs both origins |
+| d97dabb6: `LocalReplica` also waits for the directory's lock after a stop (read later, by another model that did not write it) | As strict. It changes no assertion, limit or workload. `kill` still signals every server before it waits, and the kernel releases the lock in the same exit step as the port, which it already waited for. A lock that stays held ends the wait after 5 s, and the next start is still refused. One defect, fixed: two threads that probed one directory, such as a kill and the shutdown hook, could get `OverlappingFileLockException` |
 | Fixtures of formats 1 to 3 | Unchanged since their releases |
 
 Each row that left `docs/known-issues.md` has a test of the right behaviour:
@@ -42,7 +43,7 @@ the sharded backup and end of day, the status page and the monitor's events and 
 Two races were found by reading, in the Python tests. Three tests took the leader from one `status`, which names none during an election. Others relied on SIGSTOP having taken
 effect when `kill` returned. Both now wait for the condition.
 
-**Open.** `S3JobsTest.restatementResumesAfterEachWrite` failed once on an overloaded machine: its first upload of `incomplete.json` reported other contents, although the listing had no such object.
+`S3JobsTest.restatementResumesAfterEachWrite` failed once on an overloaded machine: its first upload of `incomplete.json` reported other contents, although the listing had no such object.
 
 | Guess | Trial against SeaweedFS 4.18 | Result |
 | --- | --- | --- |
@@ -50,4 +51,4 @@ effect when `kill` returned. Both now wait for the condition.
 | The same, with `S3Mirror` and the test's proxy | 1,392 repeats of the failed step | No conflict |
 | An upload whose response is late is visible without its metadata | 25,690 uploads from 12 threads on 2 cores | 39 got no response for 20 s, and 4 got HTTP 500. Each of the 39 was stored with its checksum, and the retry recognized it |
 
-So the server does stall under load, but no trial gave the conflict. The test is unchanged.
+No trial gave the conflict. [Late S3 requests](late-s3-requests.md) has the cause of the stalls, and a reproduction of the message.

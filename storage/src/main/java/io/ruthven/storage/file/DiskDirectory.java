@@ -226,8 +226,11 @@ public final class DiskDirectory implements DataDirectory {
         }
     }
 
-    /** Returns whether no other process has opened the directory {@code root}, which this process must not have open. */
-    public static boolean isUnlocked(Path root) {
+    /**
+     * Returns whether no other process has opened the directory {@code root}, which this process must not have open.
+     * Two concurrent probes would cause an {@link OverlappingFileLockException}.
+     */
+    public static synchronized boolean isUnlocked(Path root) {
         try (FileChannel channel = FileChannel.open(root.resolve(LOCK_NAME), WRITE)) {
             return channel.tryLock() != null;
         } catch (IOException lockFileIsMissing) {
