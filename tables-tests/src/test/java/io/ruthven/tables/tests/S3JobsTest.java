@@ -12,7 +12,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -184,11 +187,69 @@ class S3JobsTest {
         assertThat(verifyExtract("revision-1/")).contains(first);
     }
 
+    /** The server executes the attempt of a PUT that timed out, after the retry's object was deleted. */
+    @Test
+    void restatementIsRefusedAndResumesAfterALateWrite() throws IOException {
+        JsonNode first =
+                runEod(services.s3Endpoint(), "2026-03-02").assertExitStatus(0).getJson();
+        book.bookRound("2026-03-02");
+        List<Callable<String>> writes = new CopyOnWriteArrayList<>();
+        try (S3Proxy proxy = new S3Proxy((line, server) -> {
+            if (line.matches("PUT .*/incomplete.json") && writes.add(server) && writes.size() == 2) {
+                writes.get(0).call();
+            }
+            return server.call();
+        })) {
+            assertThat(runEod(proxy.getEndpoint(), "2026-03-02", "--restate")
+                            .assertExitStatus(1)
+                            .err())
+                    .contains("incomplete.json has other contents");
+        }
+        assertThat(verifyExtract("")).isEmpty();
+
+        JsonNode second =
+                runEod(services.s3Endpoint(), "2026-03-02").assertExitStatus(0).getJson();
+        assertThat(second.get("revision").asInt()).isEqualTo(2);
+        assertThat(verifyExtract("")).contains(second);
+        assertThat(verifyExtract("revision-1/")).contains(first);
+    }
+
+    /** A file with equal contents in both revisions has one ETag, so the condition of a late DELETE holds. */
+    @Test
+    void nextRunRestoresAFileAfterALateDelete() throws Exception {
+        runEod(services.s3Endpoint(), "2026-03-02").assertExitStatus(0);
+        book.bookRound("2026-03-02");
+        List<Callable<String>> deletes = new CopyOnWriteArrayList<>();
+        JsonNode second;
+        try (S3Proxy proxy = new S3Proxy((line, server) -> {
+            if (line.startsWith("DELETE")) {
+                deletes.add(server);
+            }
+            return server.call();
+        })) {
+            second = runEod(proxy.getEndpoint(), "2026-03-02", "--restate")
+                    .assertExitStatus(0)
+                    .getJson();
+        }
+        for (Callable<String> delete : deletes) {
+            delete.call();
+        }
+        try (ObjectStore store = services.openStore(url)) {
+            assertThat(second.get("files").propertyNames())
+                    .filteredOn(Predicate.not(store.listObjects("")::containsKey))
+                    .containsExactly("later-dated-changes.csv");
+        }
+
+        runEod(services.s3Endpoint(), "2026-03-02").assertExitStatus(0);
+        assertThat(verifyExtract("")).contains(second);
+    }
+
+    /** With the default timeout, a stalled server could execute an abandoned attempt during a later run. */
     private CommandResult runEod(String endpoint, String tradeDate, String... options) {
         return book.runAt(
                 endpoint,
                 Stream.concat(
-                                Stream.of("eod", "--trade-date", tradeDate, "--output-directory", url),
+                                Stream.of("eod", "--trade-date", tradeDate, "--output-directory", url, "--timeout=10m"),
                                 Stream.of(options))
                         .toArray());
     }

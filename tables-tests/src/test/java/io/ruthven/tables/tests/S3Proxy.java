@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -73,8 +74,7 @@ final class S3Proxy implements AutoCloseable {
             if (head.contains("100-continue")) {
                 client.getOutputStream().write("HTTP/1.1 100 Continue\r\n\r\n".getBytes(ISO_8859_1));
             }
-            Matcher length = CONTENT_LENGTH.matcher(head);
-            byte[] body = input.readNBytes(length.find() ? Integer.parseInt(length.group(1)) : 0);
+            byte[] body = input.readNBytes(findContentLength(head).orElse(0));
             String response =
                     fault.respondTo(head.substring(0, head.indexOf(" HTTP/")), () -> forwardRequest(head, body));
             client.getOutputStream().write(response.getBytes(ISO_8859_1));
@@ -82,14 +82,28 @@ final class S3Proxy implements AutoCloseable {
         }
     }
 
-    /** HTTP/1.0 gets a response without chunks, which ends with the connection. */
+    /**
+     * HTTP/1.0 gets a response without chunks. Under load, SeaweedFS sometimes closes the connection only 120 s after the
+     * response, so the end of the stream delimits only a body of unknown length.
+     */
     private String forwardRequest(String head, byte[] body) throws IOException {
         try (Socket socket = new Socket(server.getHost(), server.getPort())) {
             String plainHead = head.replaceFirst("HTTP/1.1", "HTTP/1.0").replaceAll("(?im)^connection:.*\r\n", "");
             socket.getOutputStream().write(plainHead.getBytes(ISO_8859_1));
             socket.getOutputStream().write(body);
-            return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
+            InputStream input = new BufferedInputStream(socket.getInputStream());
+            String responseHead = readHead(input);
+            boolean hasBody = !head.startsWith("HEAD ") && !responseHead.startsWith("HTTP/1.0 204");
+            return responseHead
+                    + new String(
+                            input.readNBytes(hasBody ? findContentLength(responseHead).orElse(Integer.MAX_VALUE) : 0),
+                            ISO_8859_1);
         }
+    }
+
+    private static OptionalInt findContentLength(String head) {
+        Matcher length = CONTENT_LENGTH.matcher(head);
+        return length.find() ? OptionalInt.of(Integer.parseInt(length.group(1))) : OptionalInt.empty();
     }
 
     private static String readHead(InputStream input) throws IOException {
