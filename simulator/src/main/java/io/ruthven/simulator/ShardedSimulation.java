@@ -34,7 +34,11 @@ public final class ShardedSimulation {
     /** Consecutive seeds require each kind in turn, so that no change of their schedules loses one. */
     private final ShardFault requiredFault;
 
+    private final boolean hasDiskFaultsInTwoDomains;
+
     public ShardedSimulation(long seed) {
+        // Each kind is required in both cases.
+        hasDiskFaultsInTwoDomains = Math.floorDiv(seed, ShardFault.values().length) % 2 != 0;
         requiredFault = List.of(ShardFault.values()).get(Math.floorMod(seed, ShardFault.values().length));
         Scheduler scheduler = new Scheduler(seed);
         SplittableRandom random = scheduler.getRandom();
@@ -60,7 +64,11 @@ public final class ShardedSimulation {
         ShardFaultInjector shardFaults = new ShardFaultInjector(cluster);
         if (cluster.getRandom().nextInt(3) == 0) {
             workload.enableHistoryDeletion();
-            shardFaults.confineDiskFaults();
+            if (hasDiskFaultsInTwoDomains) {
+                shardFaults.confineDiskFaultsToTwoServers();
+            } else {
+                shardFaults.confineDiskFaults();
+            }
         }
         workload.start(Duration.ofMillis(cluster.getRandom().nextInt(5, 20)));
         SimulatedSubscriber subscriber =

@@ -8,7 +8,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class ShardedSimulationTest {
-    /** A third of the seeds delete history, and so confine the faults of disks to one failure domain. */
+    /** A third of the seeds delete history, and so confine the faults of disks to one failure domain or two servers. */
     private static final int SEED_COUNT = Math.max(36, ShardFault.values().length);
 
     @Test

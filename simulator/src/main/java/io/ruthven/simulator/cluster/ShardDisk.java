@@ -55,6 +55,12 @@ public final class ShardDisk implements DataDirectory {
         }
     }
 
+    /** Inverts a bit of the first block. A download does not need the footer, where a random bit may lie. */
+    public void corruptPayload(SliceFileName name) {
+        damagedNames.add(name.toString());
+        files.flipBit(name.toString(), 0);
+    }
+
     /** Returns whether a fault has damaged the file, and the server has not replaced it. */
     public boolean isDamaged(SliceFileName name) {
         return damagedNames.contains(name.toString());

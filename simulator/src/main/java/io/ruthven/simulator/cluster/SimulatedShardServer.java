@@ -28,6 +28,9 @@ public final class SimulatedShardServer {
 
     private static final long HEAP_BYTES = 1L << 30;
 
+    /** Each slice is one render task. More slices than this divide the same rows, so they take no longer in total. */
+    private static final int MAX_FULL_DURATION_SLICE_COUNT = 64;
+
     private final SimulatedCluster cluster;
     private final ShardAddress address;
     private final FeedInterceptor feedInterceptor;
@@ -191,6 +194,8 @@ public final class SimulatedShardServer {
                 process,
                 disk,
                 cluster::getPrincipals);
+        process.divideTaskDurations(
+                "render", Math.max(1, cluster.getTopology().sliceCount() / MAX_FULL_DURATION_SLICE_COUNT));
         disksByIncarnation.put(server.getIncarnation(), disk);
     }
 

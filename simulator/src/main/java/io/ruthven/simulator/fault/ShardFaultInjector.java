@@ -72,6 +72,15 @@ public final class ShardFaultInjector {
                 cluster.listShards(scheduler.drawElement(cluster.getShards()).getFailureDomain());
     }
 
+    /** Keeps them within two servers of different domains, which those rows must survive too. */
+    public void confineDiskFaultsToTwoServers() {
+        SimulatedShardServer first = scheduler.drawElement(cluster.getShards());
+        List<SimulatedShardServer> others = cluster.getShards().stream()
+                .filter(server -> !server.getFailureDomain().equals(first.getFailureDomain()))
+                .toList();
+        unreliableServers = List.of(first, scheduler.drawElement(others));
+    }
+
     public void start() {
         running = true;
         scheduleFault();
@@ -182,7 +191,9 @@ public final class ShardFaultInjector {
             case DOMAIN_LOSS -> {
                 for (SimulatedShardServer server : cluster.listShards(target.getFailureDomain())) {
                     isolateServer(server, durationNs);
-                    server.eraseDisk();
+                    if (unreliableServers.contains(server)) {
+                        server.eraseDisk();
+                    }
                 }
             }
             case KILL_OF_ALL_SHARDS -> cluster.getShards().forEach(SimulatedShardServer::kill);

@@ -136,6 +136,11 @@ public final class SimulatedProcess implements Platform, Clock {
         selectThreads(namePrefix).forEach(thread -> thread.throttleSteps(stepDurationNs));
     }
 
+    /** Shortens the tasks of the worker pools whose names start with {@code namePrefix}. */
+    public void divideTaskDurations(String namePrefix, int divisor) {
+        selectThreads(namePrefix).forEach(pool -> ((SimulatedWorkerPool) pool).divideTaskDuration(divisor));
+    }
+
     public List<SimulatedThread> getThreads() {
         return List.copyOf(threads);
     }
