@@ -41,9 +41,10 @@ class LostCopiesScenarioTest {
     }
 
     static Stream<Arguments> listDamagePairs() {
-        return Stream.of(Damage.values()).flatMap(first -> Stream.of(Damage.values())
-                .filter(second -> first.compareTo(second) <= 0)
-                .map(second -> Arguments.of(first, second)));
+        return Stream.of(Damage.values())
+                .flatMap(first -> Stream.of(Damage.values())
+                        .filter(second -> first.compareTo(second) <= 0)
+                        .map(second -> Arguments.of(first, second)));
     }
 
     @BeforeEach
@@ -134,6 +135,7 @@ class LostCopiesScenarioTest {
 
     /** An old disk may still deliver the first end of day. */
     private void assertNoCurrentAnswer() {
-        assertThat(requestAnswers("unavailable", ClientSettings.DEFAULT.withTimeout(Duration.ofSeconds(5)))).startsWith(false, false, false);
+        assertThat(requestAnswers("unavailable", ClientSettings.DEFAULT.withTimeout(Duration.ofSeconds(5))))
+                .startsWith(false, false, false);
     }
 }

@@ -96,7 +96,8 @@ final class S3Proxy implements AutoCloseable {
             boolean hasBody = !head.startsWith("HEAD ") && !responseHead.startsWith("HTTP/1.0 204");
             return responseHead
                     + new String(
-                            input.readNBytes(hasBody ? findContentLength(responseHead).orElse(Integer.MAX_VALUE) : 0),
+                            input.readNBytes(
+                                    hasBody ? findContentLength(responseHead).orElse(Integer.MAX_VALUE) : 0),
                             ISO_8859_1);
         }
     }
