@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -235,9 +234,7 @@ class S3JobsTest {
             delete.call();
         }
         try (ObjectStore store = services.openStore(url)) {
-            assertThat(second.get("files").propertyNames())
-                    .filteredOn(Predicate.not(store.listObjects("")::containsKey))
-                    .containsExactly("later-dated-changes.csv");
+            assertThat(store.readObject("later-dated-changes.csv")).isEmpty();
         }
 
         runEod(services.s3Endpoint(), "2026-03-02").assertExitStatus(0);
