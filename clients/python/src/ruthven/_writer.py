@@ -15,7 +15,7 @@ from ruthven._transport import Body, Response, Transport
 from ruthven.errors import InputError, RequestError, RuthvenError
 from ruthven.results import Results, parse_results, parse_single_result
 
-_CHECK_THREAD_COUNT = 3
+_CHECK_THREAD_COUNT = 6
 # A replica closes the connection instead of reading a longer body, which would look like a failure.
 _MAX_MARKS_BYTES = 12 << 20
 _INPUT_ERROR_CODES = frozenset({"malformed_request", "too_large"})

@@ -14,6 +14,7 @@ import io.ruthven.rows.section.EntrySearch;
 import io.ruthven.rows.section.IdSection;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Encodes the accounts or instruments that have given IDs or names. */
@@ -33,18 +34,26 @@ public final class LookupEncoder implements EntryEncoder {
 
     /** {@code section} holds the table of {@code filter}. */
     public static LookupEncoder ofFilter(ReferenceFilter filter, IdSection section) {
+        return prepareFilter(filter).apply(section);
+    }
+
+    /** Returns {@link #ofSelection} as a thread-safe function, which hashes the keys once for all slices. */
+    public static Function<IdSection, LookupEncoder> prepareSelection(Selection.Accounts selection) {
+        return selection.scope() == Scope.ONLY_KEYS || selection.scope() == Scope.NUMERIC_NAMES
+                ? prepareFilter(new ReferenceFilter(Table.ACCOUNTS, selection.keys(), selection.scope() == Scope.NUMERIC_NAMES))
+                : accounts -> ofSelection(selection, accounts);
+    }
+
+    private static Function<IdSection, LookupEncoder> prepareFilter(ReferenceFilter filter) {
         BiPredicate<Integer, String> matcher = filter.createMatcher();
-        return new LookupEncoder(
-                EntrySearch.ofKeys(section, filter.parseIds(), filter.keys(), filter.includesNumericNames()),
-                entry -> matchesEntry(filter.table(), entry, matcher),
-                Integer.MAX_VALUE);
+        return EntrySearch.prepareKeys(filter.parseIds(), filter.keys(), filter.includesNumericNames())
+                .andThen(search -> new LookupEncoder(search, entry -> matchesEntry(filter.table(), entry, matcher), Integer.MAX_VALUE));
     }
 
     public static LookupEncoder ofSelection(Selection.Accounts selection, IdSection accounts) {
         List<String> keys = selection.keys();
         return switch (selection.scope()) {
-            case ONLY_KEYS, NUMERIC_NAMES ->
-                ofFilter(new ReferenceFilter(Table.ACCOUNTS, keys, selection.scope() == Scope.NUMERIC_NAMES), accounts);
+            case ONLY_KEYS, NUMERIC_NAMES -> prepareSelection(selection).apply(accounts);
             case ALL -> ofFirstAccounts(accounts, Integer.MAX_VALUE);
             case MATCHING_TERMS -> ofMatches(new AccountMatcher(keys), accounts);
             case FIRST_OF_DESK ->

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToIntBiFunction;
 import org.jspecify.annotations.Nullable;
@@ -38,9 +39,12 @@ public final class EntrySearch {
         return new EntrySearch(accounts, (part, fromIndex) -> part.getIndex().findDeskHash(hash, fromIndex));
     }
 
-    /** Covers {@code sortedIds}, {@code names} in any letter case and, if {@code includesNumericNames}, all names of digits. */
-    public static EntrySearch ofKeys(
-            IdSection section, int[] sortedIds, Collection<String> names, boolean includesNumericNames) {
+    /**
+     * Returns a thread-safe factory of searches for {@code sortedIds}, {@code names} in any letter case and, if {@code
+     * includesNumericNames}, all names of digits.
+     */
+    public static Function<IdSection, EntrySearch> prepareKeys(
+            int[] sortedIds, Collection<String> names, boolean includesNumericNames) {
         int[] hashes = names.stream()
                 .mapToInt(name -> PartIndex.hashName(encodeString(name)))
                 .sorted()
@@ -54,6 +58,7 @@ public final class EntrySearch {
         };
         int[] textHashes =
                 Arrays.stream(hashes).filter(hash -> !PartIndex.isNumeric(hash)).toArray();
+        return section -> {
         Set<EntryPart> namedParts = new HashSet<>();
         return new EntrySearch(section, (part, fromIndex) -> {
             PartIndex index = part.getIndex();
@@ -64,6 +69,7 @@ public final class EntrySearch {
                     ? part.findIndex(fromIndex, isCandidate)
                     : findId(part, fromIndex, sortedIds);
         });
+        };
     }
 
     /** Returns a reader of exactly the next entry, or null after the last. */

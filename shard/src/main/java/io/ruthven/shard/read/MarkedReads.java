@@ -27,6 +27,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -77,10 +79,11 @@ final class MarkedReads {
         }
         Queue<SliceSource> sources = new ConcurrentLinkedQueue<>();
         Map<Integer, Long> digestsBySlice = new ConcurrentSkipListMap<>();
+        BiFunction<Integer, Slice, SliceSource> capturer = prepareCapture(marker.selection());
         return new EventTask() {
             @Override
             public void visitCopy(int slice, Slice copy) {
-                sources.add(captureCopy(slice, copy, marker.selection()));
+                sources.add(capturer.apply(slice, copy));
                 digestsBySlice.put(slice, copy.getDigest());
             }
 
@@ -159,16 +162,22 @@ final class MarkedReads {
         }
     }
 
-    private static SliceSource captureCopy(int slice, Slice copy, Selection selection) {
+    /** Returns a function of a slice's number and its copy. */
+    private static BiFunction<Integer, Slice, SliceSource> prepareCapture(Selection selection) {
         if (selection instanceof Selection.Rows rows) {
+            return (slice, copy) -> {
             SliceSnapshot snapshot = copy.takeSnapshot();
             return new SliceSource(
                     slice,
                     () -> new RowEncoder(rows, snapshot.rows(), snapshot::accounts, RowScan::getScales),
                     snapshot.rows());
+            };
         }
-        IdSection accounts = copy.getAccounts();
-        return new SliceSource(slice, () -> LookupEncoder.ofSelection((Selection.Accounts) selection, accounts), null);
+        Function<IdSection, LookupEncoder> encoderFactory = LookupEncoder.prepareSelection((Selection.Accounts) selection);
+        return (slice, copy) -> {
+            IdSection accounts = copy.getAccounts();
+            return new SliceSource(slice, () -> encoderFactory.apply(accounts), null);
+        };
     }
 
     private void handleTimeouts() {
