@@ -40,14 +40,16 @@ public final class LookupEncoder implements EntryEncoder {
     /** Returns {@link #ofSelection} as a thread-safe function, which hashes the keys once for all slices. */
     public static Function<IdSection, LookupEncoder> prepareSelection(Selection.Accounts selection) {
         return selection.scope() == Scope.ONLY_KEYS || selection.scope() == Scope.NUMERIC_NAMES
-                ? prepareFilter(new ReferenceFilter(Table.ACCOUNTS, selection.keys(), selection.scope() == Scope.NUMERIC_NAMES))
+                ? prepareFilter(
+                        new ReferenceFilter(Table.ACCOUNTS, selection.keys(), selection.scope() == Scope.NUMERIC_NAMES))
                 : accounts -> ofSelection(selection, accounts);
     }
 
     private static Function<IdSection, LookupEncoder> prepareFilter(ReferenceFilter filter) {
         BiPredicate<Integer, String> matcher = filter.createMatcher();
         return EntrySearch.prepareKeys(filter.parseIds(), filter.keys(), filter.includesNumericNames())
-                .andThen(search -> new LookupEncoder(search, entry -> matchesEntry(filter.table(), entry, matcher), Integer.MAX_VALUE));
+                .andThen(search -> new LookupEncoder(
+                        search, entry -> matchesEntry(filter.table(), entry, matcher), Integer.MAX_VALUE));
     }
 
     public static LookupEncoder ofSelection(Selection.Accounts selection, IdSection accounts) {

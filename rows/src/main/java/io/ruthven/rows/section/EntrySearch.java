@@ -59,16 +59,17 @@ public final class EntrySearch {
         int[] textHashes =
                 Arrays.stream(hashes).filter(hash -> !PartIndex.isNumeric(hash)).toArray();
         return section -> {
-        Set<EntryPart> namedParts = new HashSet<>();
-        return new EntrySearch(section, (part, fromIndex) -> {
-            PartIndex index = part.getIndex();
-            if (fromIndex == 0 && hasName(index, index.hasNumericName() ? hashes : textHashes, includesNumericNames)) {
-                namedParts.add(part);
-            }
-            return namedParts.contains(part)
-                    ? part.findIndex(fromIndex, isCandidate)
-                    : findId(part, fromIndex, sortedIds);
-        });
+            Set<EntryPart> namedParts = new HashSet<>();
+            return new EntrySearch(section, (part, fromIndex) -> {
+                PartIndex index = part.getIndex();
+                if (fromIndex == 0
+                        && hasName(index, index.hasNumericName() ? hashes : textHashes, includesNumericNames)) {
+                    namedParts.add(part);
+                }
+                return namedParts.contains(part)
+                        ? part.findIndex(fromIndex, isCandidate)
+                        : findId(part, fromIndex, sortedIds);
+            });
         };
     }
 

@@ -27,12 +27,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Takes snapshots at each {@link MarkRead}, and serves the pages of those that have the replicas' digests. */
@@ -166,14 +166,15 @@ final class MarkedReads {
     private static BiFunction<Integer, Slice, SliceSource> prepareCapture(Selection selection) {
         if (selection instanceof Selection.Rows rows) {
             return (slice, copy) -> {
-            SliceSnapshot snapshot = copy.takeSnapshot();
-            return new SliceSource(
-                    slice,
-                    () -> new RowEncoder(rows, snapshot.rows(), snapshot::accounts, RowScan::getScales),
-                    snapshot.rows());
+                SliceSnapshot snapshot = copy.takeSnapshot();
+                return new SliceSource(
+                        slice,
+                        () -> new RowEncoder(rows, snapshot.rows(), snapshot::accounts, RowScan::getScales),
+                        snapshot.rows());
             };
         }
-        Function<IdSection, LookupEncoder> encoderFactory = LookupEncoder.prepareSelection((Selection.Accounts) selection);
+        Function<IdSection, LookupEncoder> encoderFactory =
+                LookupEncoder.prepareSelection((Selection.Accounts) selection);
         return (slice, copy) -> {
             IdSection accounts = copy.getAccounts();
             return new SliceSource(slice, () -> encoderFactory.apply(accounts), null);
