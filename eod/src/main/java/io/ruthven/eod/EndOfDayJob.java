@@ -87,6 +87,12 @@ public final class EndOfDayJob {
         ClosingGuard guard = new ClosingGuard(context, request);
         guard.waitUntilIdle();
         CutInfo pinnedCut = pinCut(guard, selectMarksVersion(extract));
+        if (pinnedCut.position()
+                < context.awaiter().await(context.client().getMigrationStatus()).dropPosition()) {
+            throw new EndOfDayException(
+                    "the end of day of " + tradeDate + " precedes the migration to shard servers, so its cut "
+                            + pinnedCut.position() + " has one slice; pass --slices without a range");
+        }
         Manifest manifest;
         try (OutputFile file = new OutputFile(directory.resolve(Extract.CUT_STEM + "-" + slices + ".cut"));
                 Cut intactCut = extract.findIntactCut(pinnedCut).orElse(null);

@@ -196,6 +196,18 @@ class MigrationTest {
     }
 
     @Test
+    void earlierEndOfDayIsWrittenAgainOnlyAsAWhole() {
+        Path output = directory.resolve("eod-again");
+        assertThat(fixture.runCommand("eod", "--trade-date=2026-03-02", "--output-directory", output, "--slices=0-1")
+                        .assertExitStatus(1)
+                        .err())
+                .contains("precedes the migration");
+
+        fixture.runJson("eod", "--trade-date=2026-03-02", "--output-directory", output);
+        assertThat(output.resolve("positions.cut")).hasSameBinaryContentAs(directory.resolve("eod/positions.cut"));
+    }
+
+    @Test
     void workersUseTheBaselineOfAnEarlierEndOfDay() throws IOException {
         StringBuilder prices = new StringBuilder("date");
         for (String date : List.of("", "2026-02-26", "2026-02-27", "2026-03-02")) {
