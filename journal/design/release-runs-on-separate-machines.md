@@ -9,3 +9,70 @@ Each needs links and disks of its own, so one machine cannot answer it.
 2. Does each step of a trading day grow no faster than its data? The ten machines of [trading-day](trading-day.md), with a quarter of its rows.
 3. On the same ten, unsharded: overload, amendments, bursts, and snapshots at the brief's size.
 4. At full size: do the figures repeat, how do downloads compare with raw streams on the *same* machines, and what causes their tail?
+
+All machines are virtual, with 8 cores and TLS, and the voters had the fastest by a probe of 4 s. Every run was verified. Times are ms. The first two sections are of commit d97dabb6.
+
+## A quarter of the clearing size
+
+`--profile clearing --scale 0.25 --instruments 2000000`, 24 workers on 6 machines, a download every 5 s. At 999,000 fills/s the cuts took 930 at the median and 1,217 at most; raw streams took up to 945.
+
+A second run had 360,000 fills/s, so that the voters' disks would last for five minutes, and one event after another. The p99 is the median of those of 100 ms each.
+
+| Phase | Cuts | Last worker: median; slowest | Median machine | Ack p99 | Longest gap |
+| --- | --- | --- | --- | --- | --- |
+| Undisturbed | 11 | 1,007; 1,291 | 569 | 33 | 153 |
+| A seventh server starts, and serves 41 million rows 10 s later | 7 | 972; 1,139 | 567 | 32 | 105 |
+| Another is drained, in 21 s | 5 | 1,127; 1,296 | 513 | 32 | 152 |
+| One has two of its eight cores | 8 | 871; 1,164 | 585 | 40 | 97 |
+| One is killed | 9 | 742; 1,024 | 700 | 47 | 93 |
+
+Adding and draining cost at most 1.12 times for cuts and nothing for fills; the targets are 1.5 and 1.25. The last worker was on a machine that lost 1.7 cores to its host, less towards the end, and hides the faults.
+The median machine shows them: a dead server costs 1.23 times. Its slices had three copies again 73 s after the kill, 60 of them the timeout.
+The p99 rose in the last two phases, with no longer gap; we did not find whether the faults or the voters' growing ID index caused that.
+
+## Unsharded
+
+| Three voters, three generators | Result | Target |
+| --- | --- | --- |
+| 1,000 gateways: highest rate; at twice that for 30 s, million/s | 1.95; 1.86, and 1.53; 2.05, and 1.55; 2.18 | 2.5, missed; 90%, met |
+| The slowest gateway's share against the fastest; elections | 0.72 to 0.82; none | |
+| 30 gateways, likewise | 2.44; 2.37 | 3, missed |
+| 3,000 gateways at 1 million/s: ack p50 / p99 | 64 / 172, and 159 / 512 at a generator that lost cores | Sustained |
+| 20% amendments of recent fills, 1 million/s offered | 695,000/s, from two of the three generators' results | Missed |
+| Of any earlier fill, 500,000/s offered | 362,000/s | Missed |
+
+Twice the overload gave *more* than the closed-loop maximum before it. The likely cause is that a backlog fills the frames. In the 5 s after an overload from 1,000 gateways, the p50 at 250,000/s was still 81 to 98;
+with 30 gateways it was 4. We did not find what outlasts the backlog.
+
+| The brief's size, one generator | Runs | Target |
+| --- | --- | --- |
+| Snapshot: median; slowest of 20 | 12; 39, and 10; 14, and 8.6; 12 | 15, met in two |
+| A live book's cut | 31; 49, and 27; 30, and 25; 36 | 25, missed |
+| A download | 97; 128 | |
+| Ack p99 in the second after a request | 12.2, 9.3 with live books; 8.6 with downloads | |
+| Ack p99 without cuts | 14.5, 7.6 | 1.25 times; the runs differ by more than the cuts do |
+| Ack p99 of bursty traffic | 32 | 2 times the steady one, missed |
+
+A live book's cut needs two commits of 4 to 5 each, the feed, a render of about 10 and the root's round trip, so its median is already the target.
+
+## Full size, 52 machines
+
+Commit ff174c25. Every other cut of the first run had the old [request window](download-window.md).
+
+| Phase; half / 90% / last, median of the cuts | Downloads, 20 cuts | Live books with risk on new marks, 7 reports |
+| --- | --- | --- |
+| Fills/s; the burst | 999,000; 2.1 million | 999,000; 2.5 million |
+| Marker received | 36 / 43 / 47 | 34 / 46 / 54 |
+| Snapshot verified | | 41 / 64 / 110; slowest 181 |
+| Rendered | 172 / 210 / 246 | 131 / 166 / 179 |
+| Reports logged | 198 / 241 / 282 | 154 / 205 / 221 |
+| **Cut verified** | 482 / 714 / 992; **slowest 1,160** | 205 / 224 / 264; **slowest 376** |
+| Raw streams between the same machines, 8 rounds | 512 / - / 774; slowest 1,098 | |
+| Every account's risk | | 2,121 / 2,845 / 4,077 |
+| **The firm's value at risk** | | 4,081; **slowest 4,362**, against 5,000 |
+| Ack p50; p99, by generator | 27 to 56; 167 to 270, one 1,466 | 24 to 62; 174 to 250, three up to 762 |
+
+The slowest download is 1.06 times the slowest raw round. Four times the rows on four times the machines took 1.07 times as long at the median, and 0.95 times at most.
+One workers' machine was last in nearly every cut, with a median of 991; the next had 786. It lost the most to its host.
+
+After the first run, each workers' machine fetched its slices of a cut that had left the servers' memory, at the same time: 22 to 26 s with the start of the JVM, against a target of 60.

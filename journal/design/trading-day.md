@@ -23,4 +23,23 @@ The book has 10 million accounts and 400,000 instruments. After the restore a ne
   That is the first day only, but `--slices` does not divide it.
 - The first load would take 9 minutes at 500 million rows if it grows with its data, against a target of 10. That is an extrapolation; accounts load on one core.
 - A cluster ID of my own choice was refused by every `restore`, as intended: only an ID that a restore of this backup has printed fits its slice map.
-- A second size was not run on separate machines.
+
+## Two sizes
+
+The same day with a quarter of the rows, accounts, fills and holders, on ten other machines at commit d97dabb6. Its cuts were equal after the restore too. Four times the data:
+
+| Step, s | 25 million rows | 100 million | Ratio |
+| --- | --- | --- | --- |
+| Instruments; accounts | 2.0; 10.6 | 6.7; 44 | 3.4; 4.2 |
+| Positions | 14.7 | 66 | 4.5 |
+| A whole cut | 2.2 | 4.9 | 2.2 |
+| Fills | 7.3 | 22 | 3.0 |
+| The split | 3.0 | 9.4 | 3.1 |
+| `eod` | 70 | 365 | 5.2 |
+| Extracts | 17 | 85 | 5.0 |
+| `backup`; fetching it | 15; 25 to 30 | 42; 84 | 2.9; 3.1 |
+| `restore`: a voter; a shard server | 3.7; 2.4 | 13 to 18; 5 to 17 | 4.2; 4.6 |
+| The first cut afterwards; the end-of-day cut | 3.2; 6.1 | 11; 17 | 3.4; 2.8 |
+
+The operator's CPU time grew 4.0 times for the positions, 4.1 for `eod` and 5.0 for the extracts, whose files grew 4.2 times.
+The two runs had different machines, whose speeds differ by up to a factor of 2, so ratios up to 5.2 do not show growth beyond the data, nor do they exclude it.
