@@ -24,4 +24,4 @@ A fixed window of 2 would limit a client that is 60 ms away to 5 MB/s per stream
 
 **Wrong guess.** I expected the retransmissions to be the tail. They cost the typical worker 5 to 10%, and at full size the last worker nothing measurable.
 The last worker is nearly always on the same machine, the one whose host steals the most: 970 against 515 to 615 for the others in one run, and 991 against a median of 481 in another.
-A profile of a worker has 30% of its download threads in SHA-256, 12% in `read`, 12% in TLS and 11% in copies; together they take 1 core of the 4 that the download uses. The rest is the kernel and the network's tunnel.
+A profile of a worker has 30% of its download threads in SHA-256, 12% in `read`, 12% in TLS and 11% in copies; those threads take 1 core during a download. The machine's other busy cores are the generator's polling loops, the kernel and the network's tunnel.

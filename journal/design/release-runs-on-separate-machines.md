@@ -26,7 +26,7 @@ A second run had 360,000 fills/s, so that the voters' disks would last for five 
 | One has two of its eight cores | 8 | 871; 1,164 | 585 | 40 | 97 |
 | One is killed | 9 | 742; 1,024 | 700 | 47 | 93 |
 
-Adding and draining cost at most 1.12 times for cuts and nothing for fills; the targets are 1.5 and 1.25. The last worker was on a machine that lost 1.7 cores to its host, less towards the end, and hides the faults.
+Adding and draining cost at most 1.12 times for cuts and nothing for fills; the targets are 1.5 and 1.25. The last worker was on a machine that lost 1.7 cores to its host on average, and hides the faults.
 The median machine shows them: a dead server costs 1.23 times. Its slices had three copies again 73 s after the kill, 60 of them the timeout.
 The p99 rose in the last two phases, with no longer gap; we did not find whether the faults or the voters' growing ID index caused that.
 
@@ -37,11 +37,11 @@ The p99 rose in the last two phases, with no longer gap; we did not find whether
 | 1,000 gateways: highest rate; at twice that for 30 s, million/s | 1.95; 1.86, and 1.53; 2.05, and 1.55; 2.18 | 2.5, missed; 90%, met |
 | The slowest gateway's share against the fastest; elections | 0.72 to 0.82; none | |
 | 30 gateways, likewise | 2.44; 2.37 | 3, missed |
-| 3,000 gateways at 1 million/s: ack p50 / p99 | 64 / 172, and 159 / 512 at a generator that lost cores | Sustained |
-| 20% amendments of recent fills, 1 million/s offered | 695,000/s, from two of the three generators' results | Missed |
+| 3,000 gateways at 1 million/s: ack p50 / p99 | 64 / 172, and 159 / 512 at one generator | Sustained |
+| 20% amendments of recent fills, 1 million/s offered | 232,000/s at each of the two generators that finished, so about 695,000 | Missed |
 | Of any earlier fill, 500,000/s offered | 362,000/s | Missed |
 
-Twice the overload gave *more* than the closed-loop maximum before it. The likely cause is that a backlog fills the frames. In the 5 s after an overload from 1,000 gateways, the p50 at 250,000/s was still 81 to 98;
+In two runs the overload gave *more* than the closed-loop maximum before it. The likely cause is that a backlog fills the frames. In the 5 s after an overload from 1,000 gateways, the p50 at 250,000/s was still 81 to 98;
 with 30 gateways it was 4. We did not find what outlasts the backlog.
 
 | The brief's size, one generator | Runs | Target |
@@ -53,7 +53,7 @@ with 30 gateways it was 4. We did not find what outlasts the backlog.
 | Ack p99 without cuts | 14.5, 7.6 | 1.25 times; the runs differ by more than the cuts do |
 | Ack p99 of bursty traffic | 32 | 2 times the steady one, missed |
 
-A live book's cut needs two commits of 4 to 5 each, the feed, a render of about 10 and the root's round trip, so its median is already the target.
+By estimate, a live book's cut needs two commits of 4 to 5 each, the feed, a render of about 10 and the root's round trip, so its median is already the target.
 
 ## Full size, 52 machines
 
