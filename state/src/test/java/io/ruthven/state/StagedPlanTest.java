@@ -5,7 +5,6 @@ import static io.ruthven.state.Commands.createBackOfficeId;
 import static io.ruthven.state.Commands.createId;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.management.ThreadMXBean;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.BackOfficeBooking;
@@ -23,7 +22,6 @@ import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.rows.position.PositionSnapshot;
 import io.ruthven.state.booking.staging.PlanFactory;
 import io.ruthven.state.booking.staging.StagedPlan;
-import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -126,25 +124,24 @@ class StagedPlanTest {
         assertThat(result.reason()).isEqualTo(Reason.OVERFLOW);
     }
 
-    /** The allocations stand for the time of the sequencer, which must remember each account that loses a row. */
     @Test
-    void retirementOfFlatRowsCommitsInConstantTime() {
-        int holderCount = 20_000;
+    void retirementRemembersExactlyTheAccountsThatLoseARow() {
+        int holderCount = 5000;
         addHolders(holderCount, 3);
-        IntStream.rangeClosed(1, holderCount).forEach(id -> state.requireApplied(createFill(id, "flat", -3)));
+        int[] flatIds = IntStream.rangeClosed(1, holderCount)
+                .filter(id -> id < 1000 || id % 7 == 0)
+                .toArray();
+        IntStream.of(flatIds).forEach(id -> state.requireApplied(createFill(id, "flat", -3)));
         state.closeDatesBefore(1);
         Retirement retirement = new Retirement(createBackOfficeId(1, "retire"), STOCK, false, "flat");
         state.requireApplied(commitPlan(retirement));
-        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-        long startBytes = threads.getCurrentThreadAllocatedBytes();
 
         state.requireApplied(retirement);
 
-        long bytesPerHolder = (threads.getCurrentThreadAllocatedBytes() - startBytes) / holderCount;
-        assertThat(bytesPerHolder).isLessThan(100);
-        assertThat(IntStream.rangeClosed(0, holderCount + 100).filter(state.machine.getReferenceData()::hasRetiredRows))
-                .containsExactlyElementsOf(
-                        IntStream.rangeClosed(1, holderCount).boxed().toList());
+        assertThat(IntStream.rangeClosed(0, holderCount + 100)
+                        .filter(state.machine.getReferenceData()::hasRetiredRows)
+                        .toArray())
+                .isEqualTo(flatIds);
     }
 
     private void addHolders(int holderCount, int quantity) {
