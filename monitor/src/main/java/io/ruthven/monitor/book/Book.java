@@ -1,5 +1,6 @@
 package io.ruthven.monitor.book;
 
+import java.util.HashMap;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.AttributeOwner;
 import io.ruthven.protocol.command.Attributes;
@@ -44,7 +45,11 @@ public final class Book {
     private final Map<String, Field> fieldsByName = new LinkedHashMap<>();
     private final Map<String, String> sharedDesks = new ConcurrentHashMap<>();
     private final Map<Attributes, Attributes> sharedAttributes = new ConcurrentHashMap<>();
-    private int[] scalesByInstrument = {};
+    private final Map<List<Object>, Integer> cashClassesByUnit = new HashMap<>();
+
+    /** The packed scales in the low 16 bits, and the cash class above them. */
+    private long[] scalesByInstrument = {};
+
     private long rowCount;
 
     /** Is told of a row before and after it changes. */
@@ -77,6 +82,11 @@ public final class Book {
 
     public List<InstrumentEntry> getInstruments() {
         return instruments;
+    }
+
+    /** Returns a number that is equal for the instruments of one currency and one cash scale. */
+    int getCashClass(int instrumentIndex) {
+        return (int) (scalesByInstrument[instrumentIndex] >>> Character.SIZE);
     }
 
     public long getRowCount() {
@@ -177,7 +187,7 @@ public final class Book {
             account.removeRow(row);
             rowCount--;
         } else {
-            addChange(account, row, change, scalesByInstrument[instrumentIndex]);
+            addChange(account, row, change, (char) scalesByInstrument[instrumentIndex]);
             observer.onRow(accountIndex, row, true);
         }
     }
@@ -242,8 +252,11 @@ public final class Book {
             scalesByInstrument = Arrays.copyOf(scalesByInstrument, 2 * index + 1);
         }
         instruments.set(index, entry);
-        scalesByInstrument[index] = ChangeSink.packScales(
-                entry.instrument().quantityScale(), entry.instrument().getCashScale());
+        Instrument instrument = entry.instrument();
+        long cashClass = cashClassesByUnit.computeIfAbsent(
+                List.of(instrument.currency(), instrument.getCashScale()), unit -> cashClassesByUnit.size());
+        scalesByInstrument[index] =
+                cashClass << Character.SIZE | ChangeSink.packScales(instrument.quantityScale(), instrument.getCashScale());
     }
 
     private void addAccount(AccountRows account) {

@@ -43,6 +43,14 @@ public final class Totals {
         }
     }
 
+    /** Changes the sum of an instrument's long or short rows. It counts no row. */
+    public void addQuantity(int instrument, boolean isShort, long change) {
+        sums.addQuantity(instrument, isShort, change, valuation.getQuantityWord(instrument));
+        if (quantity != null) {
+            quantity.addProduct(change, instrument);
+        }
+    }
+
     void addCounts(int instrument, long addedRowCount, int openRowCount, int balanceRowCount) {
         rowCount += addedRowCount;
         unvaluedRowCount += valuation.countUnvaluedRows(instrument, openRowCount, balanceRowCount);

@@ -89,6 +89,10 @@ public final class Valuation {
                 .toList();
     }
 
+    boolean isComplete() {
+        return isComplete;
+    }
+
     long getQuantityWord(int instrument) {
         return words[2 * instrument];
     }

@@ -1,5 +1,7 @@
 package io.ruthven.monitor.limit;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import io.ruthven.monitor.book.SparseHoldings;
 import io.ruthven.monitor.book.AccountRows;
 import io.ruthven.monitor.book.AccountScan;
 import io.ruthven.monitor.book.Book;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class CellSummer implements AccountScan.Worker {
     private static final int MIN_HOLDINGS_PER_WORKER = 50_000;
 
+    /** Sorting takes ten times as long as summing, so the sets take turns. */
+    private static final int ROUNDS_PER_COMPACTION = 32;
+
     private final LimitIndex index;
     private final Valuation valuation;
     private final @Nullable Totals[] totalsByCell;
@@ -32,8 +37,8 @@ final class CellSummer implements AccountScan.Worker {
         accountTotals = new Totals(valuation, false);
     }
 
-    /** Returns at least one part of the sums. */
-    static List<CellSummer> sumCells(Book book, LimitIndex index, Valuation valuation) {
+    /** Returns at least one part of the sums. {@code round} counts the calls. */
+    static List<CellSummer> sumCells(Book book, LimitIndex index, Valuation valuation, int round) {
         List<AccountSet> largeSets =
                 index.largeSets.stream().filter(AccountSet::hasHoldings).toList();
         long instrumentCount = book.getInstruments().size();
@@ -51,11 +56,28 @@ final class CellSummer implements AccountScan.Worker {
                     return part;
                 })
                 .toList());
-        if (largeSets.size() < index.countAccountSets()) {
+        parts.addAll(sumSparseSets(book, index, valuation, round));
+        long sparseCount = index.sparseSets.stream().filter(accounts -> accounts.isSparseValued).count();
+        if (largeSets.size() + sparseCount < index.countAccountSets()) {
             parts.addAll(
                     AccountScan.scanBook(book, valuation, index.scanOrder, () -> new CellSummer(index, valuation)));
         }
         return parts;
+    }
+
+    private static List<CellSummer> sumSparseSets(Book book, LimitIndex index, Valuation valuation, int round) {
+        int setCount = index.sparseSets.size();
+        AtomicInteger nextSet = new AtomicInteger();
+        return IntStream.range(0, Math.min(setCount, ForkJoinPool.getCommonPoolParallelism() + 1))
+                .parallel()
+                .mapToObj(worker -> {
+                    CellSummer part = new CellSummer(index, valuation);
+                    for (int set; (set = nextSet.getAndIncrement()) < setCount; ) {
+                        part.addSparseSet(book, index.sparseSets.get(set), (set + round) % ROUNDS_PER_COMPACTION == 0);
+                    }
+                    return part;
+                })
+                .toList();
     }
 
     static Totals mergeTotals(Cell cell, List<CellSummer> parts) {
@@ -75,7 +97,7 @@ final class CellSummer implements AccountScan.Worker {
     public boolean selectsAccount(int accountIndex) {
         for (int field = LimitIndex.FIRM_FIELD; field < index.getFieldCount(); field++) {
             AccountSet accounts = index.findAccountSet(accountIndex, field);
-            if (accounts != null && !accounts.hasHoldings()) {
+            if (accounts != null && accounts.needsScan()) {
                 return true;
             }
         }
@@ -92,7 +114,7 @@ final class CellSummer implements AccountScan.Worker {
         accountTotals.setAccount(account);
         for (int field = LimitIndex.FIRM_FIELD; field < index.getFieldCount(); field++) {
             AccountSet accounts = index.findAccountSet(accountIndex, field);
-            if (accounts == null || accounts.hasHoldings()) {
+            if (accounts == null || !accounts.needsScan()) {
                 continue;
             }
             if (accounts.wholeCell != null) {
@@ -101,6 +123,30 @@ final class CellSummer implements AccountScan.Worker {
             if (accounts.cellsByInstruments != null) {
                 addRows(account, accounts.cellsByInstruments);
             }
+        }
+    }
+
+    /** A cell of some instruments gets no cash, which none of its measures includes. */
+    private void addSparseSet(Book book, AccountSet accounts, boolean mayCompact) {
+        SparseHoldings holdings = Objects.requireNonNull(accounts.sparseHoldings);
+        if (mayCompact) {
+            holdings.compactEntries();
+        }
+        accounts.isSparseValued = holdings.canValue(book, valuation);
+        if (accounts.isSparseValued && accounts.wholeCell != null) {
+            holdings.addCashTo(openTotals(accounts.wholeCell));
+            holdings.addQuantitiesTo(openTotals(accounts.wholeCell));
+        }
+        Map<InstrumentSet, Cell> cells = accounts.cellsByInstruments;
+        if (accounts.isSparseValued && cells != null) {
+            holdings.visitQuantities((instrument, isShort, quantity) -> {
+                for (InstrumentSet instruments : index.getInstrumentSets(instrument)) {
+                    Cell cell = cells.get(instruments);
+                    if (cell != null) {
+                        openTotals(cell).addQuantity(instrument, isShort, quantity);
+                    }
+                }
+            });
         }
     }
 

@@ -1,5 +1,6 @@
 package io.ruthven.monitor.limit;
 
+import io.ruthven.monitor.book.SparseHoldings;
 import io.ruthven.monitor.book.AccountRows;
 import io.ruthven.monitor.book.Book;
 import io.ruthven.monitor.book.Field;
@@ -31,12 +32,24 @@ final class LimitIndex {
         @Nullable
         Holdings holdings;
 
+        /** For a set that then had too few rows for that, but several accounts. */
+        @Nullable
+        SparseHoldings sparseHoldings;
+
+        /** Whether the current revaluation has summed {@link #sparseHoldings}. */
+        boolean isSparseValued;
+
         private int number;
+        private int accountCount;
         private long rowCount;
         private boolean hasMember;
 
         boolean hasHoldings() {
             return holdings != null && holdings.isUsable();
+        }
+
+        boolean needsScan() {
+            return !hasHoldings() && !isSparseValued;
         }
     }
 
@@ -51,10 +64,14 @@ final class LimitIndex {
     /** With this many rows per instrument, holdings are faster than a scan, and take at most 12 bytes per row. */
     private static final int MIN_ROWS_PER_HOLDING = 4;
 
+    /** The rows of fewer accounts are nearly as contiguous without {@link SparseHoldings}. */
+    private static final int MIN_SPARSE_ACCOUNT_COUNT = 3;
+
     /** The index of the field in which every account has the set of the firm. */
     static final int FIRM_FIELD = -1;
 
     final List<AccountSet> largeSets = new ArrayList<>();
+    final List<AccountSet> sparseSets = new ArrayList<>();
     private final AccountSet firm = new AccountSet();
     final List<Cell> cells = new ArrayList<>();
     final List<LimitCheck> checks = new ArrayList<>();
@@ -250,6 +267,7 @@ final class LimitIndex {
             for (int field = 0; field < fieldCount; field++) {
                 AccountSet set = findAccountSet(accountIndex, field);
                 if (set != null) {
+                    set.accountCount++;
                     set.rowCount += book.getAccounts().get(accountIndex).getRowCount();
                 }
             }
@@ -261,6 +279,11 @@ final class LimitIndex {
                 .filter(set -> set.rowCount > (long) MIN_ROWS_PER_HOLDING * instrumentCount)
                 .forEach(largeSets::add);
         largeSets.forEach(set -> set.holdings = new Holdings(instrumentCount));
+        accountSets.values().stream()
+                .flatMap(sets -> sets.values().stream())
+                .filter(set -> set.holdings == null && set.accountCount >= MIN_SPARSE_ACCOUNT_COUNT)
+                .forEach(sparseSets::add);
+        sparseSets.parallelStream().forEach(set -> set.sparseHoldings = new SparseHoldings(Math.toIntExact(set.rowCount)));
         IntStream.range(0, book.getAccounts().size()).parallel().forEach(accountIndex -> {
             AccountRows account = book.getAccounts().get(accountIndex);
             for (int field = FIRM_FIELD; field < fieldCount; field++) {
@@ -269,9 +292,20 @@ final class LimitIndex {
                 for (int row = 0; holdings != null && row < account.getRowCount(); row++) {
                     holdings.addRow(account, row, 1);
                 }
+                if (set != null && set.sparseHoldings != null) {
+                    addAccountRows(set.sparseHoldings, account);
+                }
             }
         });
         largeSets.forEach(set -> Objects.requireNonNull(set.holdings).finishLoading());
+    }
+
+    private void addAccountRows(SparseHoldings holdings, AccountRows account) {
+        synchronized (holdings) {
+            for (int row = 0; row < account.getRowCount(); row++) {
+                holdings.addRow(book, account, row, 1);
+            }
+        }
     }
 
     /** Sorts the accounts by the field that has the most sets, among those whose sets have several accounts. */

@@ -35,6 +35,7 @@ public final class LimitTracker implements Book.RowObserver {
 
     private AccountBaselines baselines = AccountBaselines.UNKNOWN;
     private boolean isBaselinePending;
+    private int revaluationCount;
 
     /** Whether the cells have the sums of the book. */
     private boolean isValued;
@@ -91,7 +92,7 @@ public final class LimitTracker implements Book.RowObserver {
     }
 
     public void revalueCells(Valuation valuation) {
-        List<CellSummer> workers = CellSummer.sumCells(book, index, valuation);
+        List<CellSummer> workers = CellSummer.sumCells(book, index, valuation, revaluationCount++);
         // Visiting a cell takes several cache misses, so the parallel pass also finds the few whose statuses change.
         index.cells.parallelStream()
                 .filter(cell -> {
@@ -154,6 +155,9 @@ public final class LimitTracker implements Book.RowObserver {
             if (accounts != null && accounts.holdings != null) {
                 accounts.holdings.addRow(account, row, isAdded ? 1 : -1);
             }
+            if (accounts != null && accounts.sparseHoldings != null) {
+                accounts.sparseHoldings.addRow(book, account, row, isAdded ? 1 : -1);
+            }
             if (accounts != null && isValued) {
                 adjustCells(accounts, account, row, isAdded);
             }
@@ -178,6 +182,7 @@ public final class LimitTracker implements Book.RowObserver {
                 for (int field = 0; accountIndexes[slot] >= 0 && field < index.getFieldCount(); field++) {
                     AccountSet accounts = index.findAccountSet(accountIndexes[slot], field);
                     sum += accounts == null || accounts.wholeCell == null ? 0 : accounts.wholeCell.prefetchSums(depth);
+                    sum += accounts == null || accounts.sparseHoldings == null ? 0 : accounts.sparseHoldings.prefetchEnd(depth);
                 }
             }
         }

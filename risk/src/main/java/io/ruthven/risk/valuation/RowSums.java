@@ -5,6 +5,7 @@ import java.math.BigDecimal;
 /** The exact profit and exposure of a set of rows, which can change. Instruments are indexes of the {@link UnitValues}. */
 public final class RowSums {
     static final int WORD_COUNT = 6;
+    private static final int ENTRIES_PER_BLOCK = 256;
 
     private final ExactFactors quantityValues;
     private final ExactFactors cashValues;
@@ -34,6 +35,27 @@ public final class RowSums {
     public void addRow(int instrument, long quantity, long cashHigh, long cashLow, long quantityWord, long cashWord) {
         cash.addProduct(cashHigh, cashLow, instrument, cashWord);
         selectExposure(instrument, quantity, quantityWord).addProduct(quantity, instrument, quantityWord);
+    }
+
+    /** Changes the sum of an instrument's long or short quantities. */
+    public void addQuantity(int instrument, boolean isShort, long change, long quantityWord) {
+        selectExposure(instrument, isShort ? -1 : 1, quantityWord).addProduct(change, instrument, quantityWord);
+    }
+
+    /** Does {@link #addQuantity} for {@code count} entries. A key is twice the instrument, plus 1 for its short quantities. */
+    public void addQuantities(int[] keys, long[] changes, int count) {
+        long[] words = new long[Math.min(count, ENTRIES_PER_BLOCK)];
+        for (int start = 0; start < count; start += words.length) {
+            int length = Math.min(words.length, count - start);
+            // A loop without other work overlaps the cache misses.
+            for (int slot = 0; slot < length; slot++) {
+                words[slot] = quantityValues.getCompact(keys[start + slot] >>> 1);
+            }
+            for (int slot = 0; slot < length; slot++) {
+                int key = keys[start + slot];
+                selectExposure(key >>> 1, -(key & 1), words[slot]).addProduct(changes[start + slot], key >>> 1, words[slot]);
+            }
+        }
     }
 
     /** Undoes {@link #addRow}. */
