@@ -1,6 +1,5 @@
 package io.ruthven.monitor.book;
 
-import java.util.HashMap;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.AttributeOwner;
 import io.ruthven.protocol.command.Attributes;
@@ -19,6 +18,7 @@ import io.ruthven.rows.collection.Prefetch;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -255,8 +255,8 @@ public final class Book {
         Instrument instrument = entry.instrument();
         long cashClass = cashClassesByUnit.computeIfAbsent(
                 List.of(instrument.currency(), instrument.getCashScale()), unit -> cashClassesByUnit.size());
-        scalesByInstrument[index] =
-                cashClass << Character.SIZE | ChangeSink.packScales(instrument.quantityScale(), instrument.getCashScale());
+        scalesByInstrument[index] = cashClass << Character.SIZE
+                | ChangeSink.packScales(instrument.quantityScale(), instrument.getCashScale());
     }
 
     private void addAccount(AccountRows account) {

@@ -1,11 +1,10 @@
 package io.ruthven.monitor.limit;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import io.ruthven.monitor.book.SparseHoldings;
 import io.ruthven.monitor.book.AccountRows;
 import io.ruthven.monitor.book.AccountScan;
 import io.ruthven.monitor.book.Book;
 import io.ruthven.monitor.book.Holdings;
+import io.ruthven.monitor.book.SparseHoldings;
 import io.ruthven.monitor.book.Totals;
 import io.ruthven.monitor.book.Valuation;
 import io.ruthven.monitor.limit.LimitIndex.AccountSet;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +57,9 @@ final class CellSummer implements AccountScan.Worker {
                 })
                 .toList());
         parts.addAll(sumSparseSets(book, index, valuation, round));
-        long sparseCount = index.sparseSets.stream().filter(accounts -> accounts.isSparseValued).count();
+        long sparseCount = index.sparseSets.stream()
+                .filter(accounts -> accounts.isSparseValued)
+                .count();
         if (largeSets.size() + sparseCount < index.countAccountSets()) {
             parts.addAll(
                     AccountScan.scanBook(book, valuation, index.scanOrder, () -> new CellSummer(index, valuation)));

@@ -1,10 +1,10 @@
 package io.ruthven.monitor.limit;
 
-import io.ruthven.monitor.book.SparseHoldings;
 import io.ruthven.monitor.book.AccountRows;
 import io.ruthven.monitor.book.Book;
 import io.ruthven.monitor.book.Field;
 import io.ruthven.monitor.book.Holdings;
+import io.ruthven.monitor.book.SparseHoldings;
 import io.ruthven.protocol.cut.InstrumentEntry;
 import io.ruthven.protocol.cut.InvalidSelectionException;
 import java.util.ArrayList;
@@ -283,7 +283,8 @@ final class LimitIndex {
                 .flatMap(sets -> sets.values().stream())
                 .filter(set -> set.holdings == null && set.accountCount >= MIN_SPARSE_ACCOUNT_COUNT)
                 .forEach(sparseSets::add);
-        sparseSets.parallelStream().forEach(set -> set.sparseHoldings = new SparseHoldings(Math.toIntExact(set.rowCount)));
+        sparseSets.parallelStream()
+                .forEach(set -> set.sparseHoldings = new SparseHoldings(Math.toIntExact(set.rowCount)));
         IntStream.range(0, book.getAccounts().size()).parallel().forEach(accountIndex -> {
             AccountRows account = book.getAccounts().get(accountIndex);
             for (int field = FIRM_FIELD; field < fieldCount; field++) {

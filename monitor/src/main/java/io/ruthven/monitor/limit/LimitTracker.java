@@ -182,7 +182,9 @@ public final class LimitTracker implements Book.RowObserver {
                 for (int field = 0; accountIndexes[slot] >= 0 && field < index.getFieldCount(); field++) {
                     AccountSet accounts = index.findAccountSet(accountIndexes[slot], field);
                     sum += accounts == null || accounts.wholeCell == null ? 0 : accounts.wholeCell.prefetchSums(depth);
-                    sum += accounts == null || accounts.sparseHoldings == null ? 0 : accounts.sparseHoldings.prefetchEnd(depth);
+                    sum += accounts == null || accounts.sparseHoldings == null
+                            ? 0
+                            : accounts.sparseHoldings.prefetchEnd(depth);
                 }
             }
         }

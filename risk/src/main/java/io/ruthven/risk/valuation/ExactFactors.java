@@ -23,7 +23,8 @@ public final class ExactFactors {
         this.factors = factors;
         scale = selectScale(factors);
         inverseUnit = Math.pow(10, -scale);
-        compactFactors = Arrays.stream(factors).parallel().mapToLong(this::toCompact).toArray();
+        compactFactors =
+                Arrays.stream(factors).parallel().mapToLong(this::toCompact).toArray();
     }
 
     /** Returns what the methods with a parameter {@code compact} take, for a caller that looks up many rows first. */

@@ -53,7 +53,8 @@ public final class RowSums {
             }
             for (int slot = 0; slot < length; slot++) {
                 int key = keys[start + slot];
-                selectExposure(key >>> 1, -(key & 1), words[slot]).addProduct(changes[start + slot], key >>> 1, words[slot]);
+                selectExposure(key >>> 1, -(key & 1), words[slot])
+                        .addProduct(changes[start + slot], key >>> 1, words[slot]);
             }
         }
     }

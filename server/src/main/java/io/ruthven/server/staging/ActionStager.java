@@ -35,6 +35,9 @@ public final class ActionStager {
     /** Beyond this, the commit no longer waits for the snapshots that would delay its apply. */
     private static final long SNAPSHOT_TIMEOUT_NS = 30_000_000_000L;
 
+    /** About twice what a shard server with every slice needs to apply one part. Nothing reports when it has. */
+    private static final long SHARD_APPLY_NS_PER_PART = 200_000;
+
     private final StagingEnvironment environment;
     private final ReplicatedLog raft;
     private final Applier applier;
@@ -53,6 +56,8 @@ public final class ActionStager {
 
     private long commitTerm;
     private long commitIndex;
+    private long commitNs;
+    private long shardApplyNs;
 
     public ActionStager(StagingEnvironment environment, ReplicatedLog raft, Applier applier, WatchCoordinator watches) {
         this.environment = environment;
@@ -125,10 +130,11 @@ public final class ActionStager {
 
     /**
      * Returns whether the booking of the last plan has yet to apply, or the row threads have yet to apply its changes. A
-     * snapshot that is taken meanwhile stops them from applying later fills.
+     * snapshot that is taken meanwhile stops them from applying later fills, and those of shard servers from answering reads.
      */
     public boolean isChangingRows() {
-        return (commitTerm == raft.getTerm() && raft.getAppliedIndex() <= commitIndex)
+        return (commitTerm == raft.getTerm()
+                        && (raft.getAppliedIndex() <= commitIndex || nowNs - commitNs < shardApplyNs))
                 || applier.getState().getPositions().hasPendingChanges();
     }
 
@@ -146,6 +152,8 @@ public final class ActionStager {
         if (index != 0) {
             commitTerm = raft.getTerm();
             commitIndex = index;
+            commitNs = nowNs;
+            shardApplyNs = applier.getState().isSharded() ? current.getPartCount() * SHARD_APPLY_NS_PER_PART : 0;
             discardJob();
         }
         return index != 0;

@@ -122,6 +122,10 @@ final class PlanJob {
         return isReadingSnapshot;
     }
 
+    int getPartCount() {
+        return plan.getPartCount();
+    }
+
     /** Returns whether a checkpoint would discard work. */
     boolean hasLoggedParts() {
         return plan.getPartCount() > 0;
