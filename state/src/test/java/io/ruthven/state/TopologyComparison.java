@@ -183,7 +183,14 @@ final class TopologyComparison {
         return tryCommand(new Lease(command));
     }
 
-    private boolean hasSlices() {
+    /** Loads commands that read no row and take no checkpoint, without comparing the rows after each. */
+void applyToAll(byte[] commands) {
+for (StateFixture state : List.of(unsharded, unshardedWithPlans, sharded.state, restored)) {
+assertThat(state.applyBytes(commands)).allMatch(Result::isSuccess);
+}
+}
+
+private boolean hasSlices() {
         return sharded.state.machine.findCopyCatalog() != null;
     }
 

@@ -136,20 +136,21 @@ public final class OverflowGuard {
                 needsScan |= RowValue.isLarge(instruments.getQuantityBound(index), instruments.getCashBound(index));
             }
         }
-        List<ExceptionalRows> exceptions = needsScan
-                ? positions.startScan(() -> new ExceptionalRows(minEpochDay)).get()
-                : List.of();
+        ExceptionalRows exceptions = new ExceptionalRows(minEpochDay);
+if (needsScan) {
+positions.startScan(() -> new ExceptionalRows(minEpochDay)).get().forEach(exceptions::addAll);
+}
         positions.removeAllRows();
         failuresUntilRecompute.clear();
         if (hasRows) {
             shards.getHighestKeys().includeAccounts(referenceCatalog.getMaxAccountId());
         }
-        RemoteRows remoteRows = new RemoteRows(shards);
-        remote = remoteRows;
-        rowReader = remoteRows;
-        remoteRows.getOpeningDates().setMinEpochDay(minEpochDay);
-        instruments.resetBoundaryDates(minEpochDay);
-        exceptions.forEach(rows -> rows.addTo(this, remoteRows));
+        remote = new RemoteRows(shards);
+rowReader = remote;
+
+remote.getOpeningDates().setMinEpochDay(exceptions.getMinEpochDay());
+instruments.resetBoundaryDates(exceptions.getMinEpochDay());
+exceptions.addTo(this);
     }
 
     private void restoreInstrument(Instrument instrument) {
