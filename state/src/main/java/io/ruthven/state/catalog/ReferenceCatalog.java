@@ -157,10 +157,7 @@ public final class ReferenceCatalog {
         return sorted.isEmpty() ? 0 : sorted.get(sorted.size() - 1).id();
     }
 
-    /** Returns them in ascending order. */
-    public int[] copyInstrumentIds() {
-        return instruments.copyKeys();
-    }
+    
 
     /** Writes what the voters of a sharded cluster know of the accounts. */
     void encodeAccountSummary(ByteWriter writer) {

@@ -120,32 +120,14 @@ public final class OverflowGuard {
     }
 
     /**
-     * Replaces the local rows by what {@code shards} needs to know of them, equally on every replica. It scans them only if
-     * one may be large, or opened after {@code minEpochDay}. The caller raises the boundaries of the splits again.
+     * Replaces the local rows by what {@code shards} needs to know of them, equally on every replica. The
+ * caller raises the boundaries of the splits again.
      */
     public void dropLocalRows(ShardCatalog shards, int minEpochDay) {
-        boolean needsScan = maxOpeningEpochDay > minEpochDay;
-        boolean hasRows = false;
-        for (int instrumentId : referenceCatalog.copyInstrumentIds()) {
-            int index = instrumentIds.findIndex(instrumentId);
-            // After a retirement, whether an instrument has rows depends on restarts, but its units are locked.
-            if (instruments.hasRows(index) || referenceCatalog.hasLockedUnits(instrumentId)) {
-                hasRows = true;
-                instruments.markHasRows(index);
-                shards.markHasRows(instrumentId);
-                needsScan |= RowValue.isLarge(instruments.getQuantityBound(index), instruments.getCashBound(index));
-            }
-        }
-        ExceptionalRows exceptions = new ExceptionalRows(minEpochDay);
-if (needsScan) {
-positions.startScan(() -> new ExceptionalRows(minEpochDay)).get().forEach(exceptions::addAll);
-}
-        positions.removeAllRows();
-        failuresUntilRecompute.clear();
-        if (hasRows) {
-            shards.getHighestKeys().includeAccounts(referenceCatalog.getMaxAccountId());
-        }
-        remote = new RemoteRows(shards);
+        DroppedRows dropped = new DroppedRows(instruments, referenceCatalog, shards);
+ExceptionalRows exceptions = dropped.describeRows(positions, minEpochDay, maxOpeningEpochDay);
+positions.removeAllRows();
+remote = new RemoteRows(shards);
 rowReader = remote;
 
 remote.getOpeningDates().setMinEpochDay(exceptions.getMinEpochDay());
