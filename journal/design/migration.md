@@ -1,52 +1,65 @@
 # Moving a running cluster to shard servers
 
-Only `CheckpointSplitter` exists, and nothing calls it. The rest is a design from reading the code.
+The voters' checkpoint at `StartMigration` (S) takes the place of a new cluster's empty position 0: each shard server downloads and splits it. At `DropLocalRows` (D)
+the voters switch their rules in place, normally without reading a row. [Clients](migration-clients.md) have their own entry.
 
-## Phases
+| Phase | Rules, reads and cuts | Shard servers |
+| --- | --- | --- |
+| From S | On the voters' rows | Load S, follow the feed, write and report slice checkpoints. They render nothing |
+| From D | As in any sharded cluster. The voters rebuild the cuts below D | Serve |
 
-| Phase | Rules and reads | Cuts | Shard servers |
-| --- | --- | --- | --- |
-| After `StartSharding` at S | On the voters' rows | Rendered by the voters, with one slice | Load S, follow the feed, write and report slice checkpoints. They render nothing |
-| After `DropLocalRows` at D | As in any sharded cluster | Sharded above D. The voters rebuild those below it | Serve |
+`findShards()` had two meanings, "has copies" and "has no rows". It keeps the second, so code that knows nothing of migrations treats the first phase as unsharded, which is right.
+`findCopies()` serves placement, durability and change digests. The topology of a cut follows from its position.
 
-So the first phase changes nothing for a client, and a command can abandon it. `Catalogs.findShards()` has two meanings today, and must be split:
-"has copies" (placement, durability, change digests, markers, the feed, backups) and "has no rows" (the ledger, cuts, reads, watches, query 16).
+## The first copies
 
-## The first files
-
-`StartSharding` is a retained slice checkpoint and a voter checkpoint, and the slices' `historyStart` is S. `SliceDurability.advanceHistoryStart` must then
-not report S as deleted: the voters' older history stays until a deletion passes S.
-
-The files come from the voters' checkpoint *file* at S, not from their tables. That file is identical on all voters, while a table's closed last dates depend on
-the voter's last restart. It can be read again after a crash, and a few slices at a time. `CheckpointSplitterTest` shows that such a slice and the later feed
-equal the slice from the whole feed, in amounts, dates, scales, accounts and attributes, for books that began at version 4. Older books are untested.
-
-Each voter writes the files, and two equal reports with the digests confirm one. `CopyLoader` and `FileKeeper` list the voters as last sources while it is not stable.
-Letting each shard server split the checkpoint would need no new report, but each would download all rows and decode all accounts.
-
-## DropLocalRows
-
-It needs a stable checkpoint at or above S, no unconfirmed cut and no staged plan, and takes a voter checkpoint that is never redundant, since a replay cannot repeat it.
-It must derive what the rules of a sharded cluster know, equally on all voters:
-
-| State | From |
+| Option | Verdict |
 | --- | --- |
-| Instruments with rows, highest keys, large keys, opening dates of instruments and slices | One scan of the rows. `RestoredRows` does most of it; the voters' own bounds differ and cannot be used |
-| Split dates | The action catalog |
-| Allowances | Full, since the scan lists every large key |
-| `mayHaveNumericName` | A scan of the accounts: an unsharded checkpoint does not keep it |
+| Log the rows as commands | The history would grow by the whole book |
+| The voters write and report slice files at S, as first designed | Needs a new report, a new kind of file on the voters' disks, voters as sources in repair, and a `historyStart` that is not a deletion. It also loads the voters, which are short of memory when someone migrates |
+| **Each shard server splits the checkpoint** | One new class. The first slice checkpoint, its confirmation and the stable position are the ordinary ones |
 
-At the apply of D that scan would stop the fills for seconds. Instead scan a snapshot at S, log the result, and keep it current between S and D by the sharded
-rules' own updates; a change that the allowance cannot cover marks its row as large.
+The price is that each server downloads all rows (127 MB for 10 million rows and a million accounts) and decodes all accounts. The book fits one voter, which bounds both.
+The source is the file and not a table: the file is identical on all voters, while a table's closed last dates depend on the voter's last restart.
+A wrong split cannot go unnoticed, because the first marker compares each slice with the voters' row digest.
 
-## Clients
+## What the rules must know at D
 
-This is most of the work. These decide the topology once, or by whether the configuration lists shard servers:
+Opening dates, large keys, `hasRows` and highest keys decide which commands are deferred, so they must be equal on all voters. An unsharded voter's own bounds are not.
 
-- `PieceClient` keeps one map for all cuts. The map needs D, so that an earlier position uses `SliceMap.UNSHARDED`, and a kept unsharded map must be read again when a root has other slices.
-- `CutRequests`, `AdminCommandHandler.createPastCut` and `addReport` must go by the cut's position instead of the state's topology.
-- `CopyMap` keeps "unsharded" for 10 s; `ClusterRelay`, `JobContext`, `CutPublisher` and `CutClient` go by the configuration.
-- A live book holds one slice of one; it must reload at D. `kafka publish` treats the two topologies differently.
-- A client of 0.3.0 can only submit after D.
+| Option | Verdict |
+| --- | --- |
+| Scan at S, log the result, and keep it current until D | Megabytes of commands for 2 million instruments, and hooks on the fills' path in a third mode |
+| Build a new `Ledger` at D, as a restart does | 6 to 8 s of CPU time for the book below, with its scan of the rows |
+| One logged opening date for all rows | No scan, but one opening with a mistyped year would make every fill read for ever |
+| **A logged date, and the exact exceptions** | The exceptions are a function of the rows alone. A voter's own bounds only tell it whether a scan can find any, so they may differ |
 
-`shard add` refuses a cluster without shard servers, `Registration` a map that is unsharded, and `restore` an unsharded backup for a sharded configuration.
+The leader logs its latest opening date, capped at the date with the most fills. Any value is correct. It also logs whether an account has a numeric name, which a worker finds out.
+
+CPU time of the drop for 30 million rows and 2 million instruments, on one thread with cold code. These are single runs on a machine with a load of 80 to 200 on 32 cores, so only the ratios count:
+
+| Version | No scan | Every row opened after the logged date |
+| --- | --- | --- |
+| Exceptions by instrument, in a `HashMap` and then in the catalog | 1.2 s | 39.6 s |
+| In an array by instrument index, at most 4,096 in the catalog | 0.6 s | 13.9 s |
+| Exceptions by row, at most 16,384; further ones raise the date | 1.1 s | 2.1 s |
+| Instruments by index instead of by ID | 0.11 s | 0.54 s |
+
+I had guessed that the scan would be the cost. It was the random lookup of each row's instrument, and then that of each instrument's index.
+
+## Wrong on the way
+
+- The checkpoint was fetched under an alias, so that a shard server's role covers no other checkpoint. A sealed file's footer has its name, so every download failed.
+- A server with files of an abandoned migration took them for a rollback, because the log no longer listed their checkpoint. The simulator found it in 2 of the first seeds.
+- `backup` asked whether the cluster was sharded before it downloaded the checkpoint. A drop in between would have given a backup without rows. The checkpoint now decides.
+- The retention period first searched only the checkpoints up to S. That search skips the file list, so older history would have stayed until the first slice checkpoint expired.
+- The first design required no unconfirmed cut and no staged plan at D. Neither is needed: a past cut below D needs the same code as an unconfirmed one, and a checkpoint discards a plan anyway.
+
+## Checks
+
+`MigrationDifferentialTest` migrates a state machine of each version at a random position and compares results, records, rows, row dates and old cuts with one that never migrates.
+A second copy restarts at every checkpoint and must write the same bytes. `ReleasedBookMigrationTest` does the like with the released data directories and real servers in the simulator.
+`bin/simulate --migration` adds faults.
+
+One run on real processes migrated 10 million rows and a million accounts under 20,000 fills/s, with three voters and three shard servers on 8 shared cores: `start` took 55 s, `finish` 2 s,
+and all 12.2 million acknowledgements and the last cut were verified. Its latencies mean nothing, because the voters' heaps of 1.8 GB were full before the migration began.

@@ -26,7 +26,9 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -92,27 +94,29 @@ final class OriginLoader {
             LOG.warn("Cannot load the voters' checkpoint {} now: {}", position, cause);
             deleteFile(() -> onLoaded.accept(List.of()));
         };
+        AtomicReference<SealedFileReceiver> receiver = new AtomicReference<>();
         Executor steps = step -> executor.execute(() -> {
             try {
                 step.run();
             } catch (UncheckedIOException | CorruptFileException e) {
+                // An open file would keep its blocks on a full disk.
+                Optional.ofNullable(receiver.get()).ifPresent(SealedFileReceiver::close);
                 onFailed.accept(String.valueOf(e.getMessage()));
             }
         });
-        steps.execute(() -> new FileDownload(
-                        file,
-                        new SealedFileReceiver(directory, file, FILE_NAME + "-part", FILE_NAME, IoPacer.UNPACED),
-                        sources,
-                        settings.chunkBytes(),
-                        steps,
-                        isPublished -> {
-                            if (isPublished) {
-                                splitCheckpoint(position, slices, onLoaded);
-                            } else {
-                                onFailed.accept("no voter supplies it");
-                            }
-                        })
-                .requestChunks());
+        steps.execute(() -> {
+            SealedFileReceiver opened =
+                    new SealedFileReceiver(directory, file, FILE_NAME + "-part", FILE_NAME, IoPacer.UNPACED);
+            receiver.set(opened);
+            new FileDownload(file, opened, sources, settings.chunkBytes(), steps, isPublished -> {
+                        if (isPublished) {
+                            splitCheckpoint(position, slices, onLoaded);
+                        } else {
+                            onFailed.accept("no voter supplies it");
+                        }
+                    })
+                    .requestChunks();
+        });
     }
 
     /** A shard server may fetch no other checkpoint, so this one has a name of its own. */

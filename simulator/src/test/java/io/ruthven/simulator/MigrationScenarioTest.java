@@ -113,10 +113,17 @@ class MigrationScenarioTest {
         scenario.workload.getGenerator().advanceTradeDate();
         long laterPosition =
                 scenario.runEndOfDay(scenario.workload.getGenerator().getTradeDate());
+        cluster.runFor(Duration.ofSeconds(30));
         migrateCluster();
+        // Two more ends of day move the checkpoint of the migration to the file list.
+        for (int count = 0; count < 2; count++) {
+            scenario.workload.getGenerator().advanceTradeDate();
+            scenario.runEndOfDay(scenario.workload.getGenerator().getTradeDate());
+            new SliceFileAudit(cluster).awaitDurableFiles();
+        }
+        scenario.submitCommand(new Checkpoint());
 
-        scenario.submitCommand(new SetRetention(1));
-        cluster.runFor(Duration.ofSeconds(2));
+        scenario.submitCommand(new SetRetention(25));
         scenario.submitCommand(new Checkpoint());
 
         assertThat(readOldestPosition()).isBetween(pinPosition, laterPosition);

@@ -1,9 +1,8 @@
 package io.ruthven.state;
 
-import io.ruthven.state.catalog.OpeningDates;
-import io.ruthven.protocol.ByteWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.AbandonMigration;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.AssignCopy;
@@ -32,6 +31,7 @@ import io.ruthven.protocol.command.StartMigration;
 import io.ruthven.protocol.command.StartSharding;
 import io.ruthven.protocol.command.Status;
 import io.ruthven.protocol.slice.CopyState;
+import io.ruthven.state.catalog.OpeningDates;
 import io.ruthven.state.catalog.ShardCatalog;
 import java.math.BigDecimal;
 import java.util.List;
@@ -93,36 +93,44 @@ class MigrationDifferentialTest {
     }
 
     @Test
-void manyOpeningsShareOneDateThatALaterOpeningDoesNotRaise() {
-int openedDayOffset = 3;
-int lastId = 6600;
-Run run = new Run(3, position -> List.of());
-StateFixture state = run.sharded.state;
-ByteWriter commands = new ByteWriter();
-for (int id = 1000; id <= lastId; id++) {
-new PutInstrument(new Instrument(id, "I" + id, "USD", BigDecimal.ONE, 2, 0)).encode(commands);
-for (int accountId : id == lastId ? List.of(1) : Commands.ACCOUNT_IDS) {
-FillId openingId = Commands.createBackOfficeId(id == lastId ? 9 : openedDayOffset, accountId + "-" + id);
-new OpeningPosition(openingId, accountId, id, BigDecimal.ONE, BigDecimal.ONE, "opening").encode(commands);
-}
-}
-run.comparison.applyToAll(commands.toByteArray());
-run.startMigration(0);
-run.requireApplied(new CheckpointSlices(true));
-run.requireApplied(new DropLocalRows());
+    void manyOpeningsShareOneDateThatALaterOpeningDoesNotRaise() {
+        int openedDayOffset = 3;
+        int lastId = 6600;
+        Run run = new Run(3, position -> List.of());
+        StateFixture state = run.sharded.state;
+        ByteWriter commands = new ByteWriter();
+        for (int id = 1000; id <= lastId; id++) {
+            new PutInstrument(new Instrument(id, "I" + id, "USD", BigDecimal.ONE, 2, 0)).encode(commands);
+            for (int accountId : id == lastId ? List.of(1) : Commands.ACCOUNT_IDS) {
+                FillId openingId =
+                        Commands.createBackOfficeId(id == lastId ? 9 : openedDayOffset, accountId + "-" + id);
+                new OpeningPosition(openingId, accountId, id, BigDecimal.ONE, BigDecimal.ONE, "opening")
+                        .encode(commands);
+            }
+        }
+        run.comparison.applyToAll(commands.toByteArray());
+        run.startMigration(0);
+        run.requireApplied(new CheckpointSlices(true));
+        run.requireApplied(new DropLocalRows());
 
-OpeningDates dates = state.machine.getWatches().getCatalog().getOpeningDates();
-assertThat(dates.getMinEpochDay()).isEqualTo(Commands.DATE.plusDays(openedDayOffset).toEpochDay());
-assertThat(dates.getInstrumentBounds()).extracting(OpeningDates.Bound::id).containsExactly(lastId);
-for (int id : List.of(1000, lastId)) {
-for (int dayOffset : List.of(openedDayOffset - 1, openedDayOffset)) {
-Result result = run.sharded.applyWithWatches(Commands.createFill(Commands.createId(dayOffset, "f" + id), id, "1", "1"));
-assertThat(result.reason()).isEqualTo(id == lastId || dayOffset < openedDayOffset ? Reason.ROW_HAS_BALANCE : Reason.NONE);
-}
-}
-}
+        assertThat(IntStream.rangeClosed(1000, lastId)).allMatch(state.machine.findShardCatalog()::hasRows);
+        OpeningDates dates = state.machine.getWatches().getCatalog().getOpeningDates();
+        assertThat(dates.getMinEpochDay())
+                .isEqualTo(Commands.DATE.plusDays(openedDayOffset).toEpochDay());
+        assertThat(dates.getInstrumentBounds())
+                .extracting(OpeningDates.Bound::id)
+                .containsExactly(lastId);
+        for (int id : List.of(1000, lastId)) {
+            for (int dayOffset : List.of(openedDayOffset - 1, openedDayOffset)) {
+                Result result = run.sharded.applyWithWatches(
+                        Commands.createFill(Commands.createId(dayOffset, "f" + id), id, "1", "1"));
+                assertThat(result.reason())
+                        .isEqualTo(id == lastId || dayOffset < openedDayOffset ? Reason.ROW_HAS_BALANCE : Reason.NONE);
+            }
+        }
+    }
 
-/** There are enough accounts for most rows to have no booking before their opening position. */
+    /** There are enough accounts for most rows to have no booking before their opening position. */
     private static List<Command> generateDatedBooking(SplittableRandom random, long position) {
         int accountId = 10 + random.nextInt(60);
         int instrumentId = Commands.INSTRUMENTS.get(random.nextInt(2)).id();
@@ -198,14 +206,18 @@ assertThat(result.reason()).isEqualTo(id == lastId || dayOffset < openedDayOffse
         }
 
         private int drawOpeningEpochDay() {
-return List.of(0, (int) Commands.DATE.toEpochDay() + random.nextInt(9), sharded.state.machine.selectOpeningEpochDay()).get(random.nextInt(3));
-}
+            return List.of(
+                            0,
+                            (int) Commands.DATE.toEpochDay() + random.nextInt(9),
+                            sharded.state.machine.selectOpeningEpochDay())
+                    .get(random.nextInt(3));
+        }
 
-private void startMigration(int openingEpochDay) {
+        private void startMigration(int openingEpochDay) {
             long position = requireApplied(new StartMigration(start));
             assertThat(comparison.applyStep(new DropLocalRows()))
                     .isEqualTo(Result.ofRejected(Reason.MIGRATION_NOT_READY));
-            
+
             requireApplied(new DescribeLocalRows(position, 1, 0, openingEpochDay, false));
             for (int shardId : SHARD_IDS) {
                 requireApplied(new RegisterShard(shardId, "domain-" + shardId, INCARNATION, 0));

@@ -184,13 +184,13 @@ final class TopologyComparison {
     }
 
     /** Loads commands that read no row and take no checkpoint, without comparing the rows after each. */
-void applyToAll(byte[] commands) {
-for (StateFixture state : List.of(unsharded, unshardedWithPlans, sharded.state, restored)) {
-assertThat(state.applyBytes(commands)).allMatch(Result::isSuccess);
-}
-}
+    void applyToAll(byte[] commands) {
+        for (StateFixture state : List.of(unsharded, unshardedWithPlans, sharded.state, restored)) {
+            assertThat(state.applyBytes(commands)).allMatch(Result::isSuccess);
+        }
+    }
 
-private boolean hasSlices() {
+    private boolean hasSlices() {
         return sharded.state.machine.findCopyCatalog() != null;
     }
 

@@ -76,20 +76,20 @@ public final class KeyIndexer {
         return indexCount;
     }
 
-/** Returns the key of each index, or 0 for a free index. It reads the pages sequentially. */
-public int[] copyKeysByIndex() {
-int[] keys = new int[indexCount];
-long[][] pages = directory;
-for (int pageIndex = 0; pageIndex < pages.length; pageIndex++) {
-long[] page = pages[pageIndex];
-for (int slot = 0; slot < PAGE_SLOTS && pageIndex >>> page[PAGE_DEPTH] == 0; slot++) {
-if (page[slot] != 0) {
-keys[(int) page[slot] - 1] = getKey(page[slot]);
-}
-}
-}
-return keys;
-}
+    /** Returns the key of each index, or 0 for a free index. It reads the pages sequentially. */
+    public int[] copyKeysByIndex() {
+        int[] keys = new int[indexCount];
+        long[][] pages = directory;
+        for (int pageIndex = 0; pageIndex < pages.length; pageIndex++) {
+            long[] page = pages[pageIndex];
+            for (int slot = 0; slot < PAGE_SLOTS && pageIndex >>> page[PAGE_DEPTH] == 0; slot++) {
+                if (page[slot] != 0) {
+                    keys[(int) page[slot] - 1] = getKey(page[slot]);
+                }
+            }
+        }
+        return keys;
+    }
 
     /** Requires that {@code key} is present. */
     public void removeKey(int key) {

@@ -441,16 +441,18 @@ public final class Catalogs {
 
     /** Does no I/O. */
     private boolean hasExpiredHistory() {
-        return checkpoints.hasExpiredCheckpoint(getMaxUnslicedPosition(), this::isExpired)
-                || findExpiredSlicePosition() > 0;
+        return hasUnslicedHistory()
+                ? checkpoints.hasExpiredCheckpoint(closedDates.archivedPosition(), this::isExpired)
+                : findExpiredSlicePosition() > 0;
     }
 
     private long findExpiredPosition() {
         if (cuts.getRetentionSeconds() == 0) {
             return 0;
         }
-        return Math.max(
-                checkpoints.findExpiredPosition(getMaxUnslicedPosition(), this::isExpired), findExpiredSlicePosition());
+        return hasUnslicedHistory()
+                ? checkpoints.findExpiredPosition(closedDates.archivedPosition(), this::isExpired)
+                : findExpiredSlicePosition();
     }
 
     private long findExpiredSlicePosition() {
@@ -459,11 +461,10 @@ public final class Catalogs {
                 : shards.getDurability().findExpiredPosition(closedDates.archivedPosition(), this::isExpired);
     }
 
-    /** Returns the position up to which the history may be deleted without a slice checkpoint. */
-    private long getMaxUnslicedPosition() {
-        return Math.min(
-                closedDates.archivedPosition(),
-                shards == null ? Long.MAX_VALUE : shards.getMigration().startPosition());
+    /** Returns whether the oldest history can be deleted without a slice checkpoint. */
+    private boolean hasUnslicedHistory() {
+        return shards == null
+                || checkpoints.getDeletionPosition() < shards.getMigration().startPosition();
     }
 
     private boolean isExpired(long timeMicros) {

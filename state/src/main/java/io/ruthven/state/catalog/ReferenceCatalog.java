@@ -157,8 +157,6 @@ public final class ReferenceCatalog {
         return sorted.isEmpty() ? 0 : sorted.get(sorted.size() - 1).id();
     }
 
-    
-
     /** Writes what the voters of a sharded cluster know of the accounts. */
     void encodeAccountSummary(ByteWriter writer) {
         accountIds.encode(writer);

@@ -2,8 +2,9 @@ package io.ruthven.state.booking.context;
 
 import io.ruthven.protocol.command.RowValue;
 import io.ruthven.rows.position.PositionStore;
-import io.ruthven.state.catalog.ShardCatalog;
 import io.ruthven.state.catalog.ReferenceCatalog;
+import io.ruthven.state.catalog.ShardCatalog;
+
 /** Describes the rows that the voters drop at the end of a migration; see journal/design/migration.md. */
 record DroppedRows(InstrumentTable instruments, ReferenceCatalog reference, ShardCatalog shards) {
     /**

@@ -1,16 +1,17 @@
 package io.ruthven.state.booking.context;
 
-import io.ruthven.protocol.cut.RowKey;
-import io.ruthven.rows.position.RowDates;
 import io.ruthven.protocol.command.RowValue;
 import io.ruthven.protocol.cut.RowBatch;
+import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.rows.position.DatedRows;
-import java.util.function.Consumer;
-import java.util.Objects;
-import java.util.TreeMap;
-import java.util.NavigableMap;
+import io.ruthven.rows.position.RowDates;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
 /**
  * The rows that the voters of a sharded cluster must know of: the large ones, and those opened after a date. They are a
  * function of the rows alone, however those are ordered or divided among instances. Each replica's own bounds only tell

@@ -3,7 +3,6 @@ package io.ruthven.state.booking.context;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.PlanSummary;
-import io.ruthven.protocol.command.RowValue;
 import io.ruthven.protocol.cut.RowBatch;
 import io.ruthven.protocol.cut.RowKey;
 import io.ruthven.protocol.number.Int128;
@@ -121,18 +120,18 @@ public final class OverflowGuard {
 
     /**
      * Replaces the local rows by what {@code shards} needs to know of them, equally on every replica. The
- * caller raises the boundaries of the splits again.
+     * caller raises the boundaries of the splits again.
      */
     public void dropLocalRows(ShardCatalog shards, int minEpochDay) {
         DroppedRows dropped = new DroppedRows(instruments, referenceCatalog, shards);
-ExceptionalRows exceptions = dropped.describeRows(positions, minEpochDay, maxOpeningEpochDay);
-positions.removeAllRows();
-remote = new RemoteRows(shards);
-rowReader = remote;
+        ExceptionalRows exceptions = dropped.describeRows(positions, minEpochDay, maxOpeningEpochDay);
+        positions.removeAllRows();
+        remote = new RemoteRows(shards);
+        rowReader = remote;
 
-remote.getOpeningDates().setMinEpochDay(exceptions.getMinEpochDay());
-instruments.resetBoundaryDates(exceptions.getMinEpochDay());
-exceptions.addTo(this);
+        remote.getOpeningDates().setMinEpochDay(exceptions.getMinEpochDay());
+        instruments.resetBoundaryDates(exceptions.getMinEpochDay());
+        exceptions.addTo(this);
     }
 
     private void restoreInstrument(Instrument instrument) {
