@@ -40,3 +40,55 @@ Flink's dumps were 2 s apart, and its third round took the better parallelism of
 - **Cuts gained little since the baseline**, about 7% at the median. Its slow first cuts (1,064, 970 and 526) are gone. The machine is still full, and half of it renders three copies.
 - **Acknowledgements are slower than the baseline's in every run**: 0.2 ms at the median, and 1.4 to 3.8 times at p99. The cause is not known.
 - Flink sends one copy without a hash, and is 1.3 times as fast. The target was to equal it.
+
+## 2 million rows, beside a29d61d, Aeron and Kafka
+
+Commit 35b22126. To fit seven configurations into one alternation, each measured 30 s, with 20 cuts 1.5 s apart.
+
+| System | Round | Ack p50 | p99 | p99.9 | Max | Cut: median | Slowest | p99 after a request | Leader's cores | Idle | Steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| This | 1 | 0.77 | 1.55 | 2.5 | 8.4 | 19.3 | 29.7 | 1.58 | 4.58 | 0.07 | 4 |
+| This | 2 | 0.82 | 1.62 | 4.5 | 18.3 | 19.8 | 29.3 | 1.59 | 4.60 | 0.08 | 3 |
+| This | 3 | 0.86 | 1.65 | 2.8 | 10.3 | 18.8 | 30.9 | 1.66 | 4.60 | 0.07 | 4 |
+| a29d61d | 1 | 1.02 | 12.7 | 34.0 | 46.6 | 29.1 | 49.2 | 15.6 | 3.24 | 0.05 | 0 |
+| a29d61d | 2 | 0.98 | 5.02 | 10.6 | 24.1 | 29.5 | 32.4 | 5.82 | 3.22 | 0.04 | 0 |
+| a29d61d | 3 | 1.05 | 6.08 | 12.0 | 31.9 | 30.6 | 37.0 | 6.34 | 3.33 | 0.04 | 0 |
+| Aeron | 1 | 1.15 | 3.49 | 7.4 | 12.2 | 45.0 | 69.1 | 4.13 | 5.17 | 5.09 | 1 |
+| Aeron | 2 | 1.16 | 3.46 | 6.8 | 10.6 | 40.5 | 58.7 | 4.00 | 5.19 | 5.09 | 6 |
+| Aeron | 3 | 1.12 | 2.78 | 7.2 | 14.3 | 42.1 | 76.6 | 3.58 | 5.16 | 5.09 | 1 |
+| Kafka without `fsync` | 1 | 3.47 | 10.2 | 16.6 | 34.3 | 22.3 | 27.1 | | 2.78 | | 0 |
+| Kafka without `fsync` | 2 | 2.64 | 8.19 | 14.4 | 21.0 | 20.3 | 27.9 | | 3.20 | | 0 |
+| Kafka without `fsync` | 3 | 2.67 | 7.67 | 14.2 | 24.0 | 21.9 | 28.8 | | 3.25 | | 0 |
+| Kafka with `fsync` | 1 | 53.2 | 106 | 147 | 196 | 69.7 | 104 | | 0.79 | | 0 |
+| Kafka with `fsync` | 2 | 45.9 | 88.6 | 110 | 146 | 53.5 | 72.9 | | 0.79 | | 0 |
+| Kafka with `fsync` | 3 | 45.9 | 94.4 | 127 | 179 | 58.2 | 78.1 | | 0.73 | | 0 |
+
+On another machine, with cuts 3 s apart, Kafka's cut without `fsync` had taken 12.5 to 13.6 at the median and 17 to 22 at worst (an earlier measurement). That would equal our
+live book's, so the lead over that peer is not robust.
+
+The Kafka peer got a timer for this comparison: from the marker's `send` until its consumer has applied every earlier fill. Our live books ran by
+`benchmarks/cuts/live-books snapshot live-book-2`, 1 s apart after 20 unmeasured requests.
+
+| Median / slowest of 20 | Round 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| Kafka's marker without `fsync` | 2.6 / 3.7 | 2.2 / 5.1 | 2.3 / 3.5 |
+| Kafka's marker with `fsync` | 44 / 77 | 29 / 50 | 34 / 53 |
+| Snapshot | 6.1 / 8.3 | 6.0 / 14.3 | 5.7 / 11.5 |
+| Cut of the live book | 15.8 / 18.9 | 15.6 / 19.6 | 15.9 / 18.9 |
+| Ack p50 / p99 / p99.9 of that run; steal | 0.92 / 4.0 / 12.7; 5 | 0.81 / 3.5 / 9.7; 1 | 0.82 / 2.8 / 8.3; 2 |
+| Snapshot, with early compilation | 4.3 / 10.6 | 4.4 / 14.3 | 4.6 / 10.7 |
+| Ack p50 / p99 / p99.9 of that run; steal | 0.88 / 3.4 / 6.9; 0 | 0.91 / 6.1 / 14.3; 15 | 0.84 / 3.5 / 7.6; 0 |
+
+### Early compilation does not shorten the slowest snapshot
+
+[Snapshots](snapshots.md) had found that code which runs once per cut is interpreted for 200 cuts. A warm-up would have to simulate a request on every process and path. The
+JVM can do the same for all of them: with `-XX:Tier3InvocationThreshold=8 -XX:Tier3MinInvocationThreshold=4 -XX:Tier0InvokeNotifyFreqLog=2` on the replicas and the consumer, it compiles a method after 8 calls.
+
+**The median fell from 6.0 to 4.4 ms, and the slowest of 20 stayed at 11.** So interpretation costs 1.6 ms and is not the tail. Even the median then misses the 4 ms set for the slowest.
+The options are not adopted: the target's figure does not gain, the consumer's JVM is the user's, and their cost at a restart was not measured.
+
+What stands in the way is the commit's own tail. In these runs 1% of the fills took over 2.8 to 6.1 ms. A snapshot needs that commit and then, in series, a follower's apply, its row threads, its feed and the
+book. Kafka's marker is faster because it waits for no disk and verifies nothing; with `fsync` it takes four to five times as long as a snapshot.
+
+These runs have no warm-up of fills, and compile the timing program beside the load, so their ack p99 is about twice the main job's. A longer-running cluster may do better: the one run after 800 snapshots had a slowest of 5.4.
+No second design was tried here for the live book's cut, which waits 9 of its 16 ms for the followers' render, or for the [risk report](risk-by-slice.md#the-main-jobs-size).
