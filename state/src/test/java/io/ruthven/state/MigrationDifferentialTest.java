@@ -8,6 +8,7 @@ import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.AssignCopy;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.CheckpointSlices;
+import io.ruthven.protocol.command.CloseDates;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommandType;
 import io.ruthven.protocol.command.DescribeLocalRows;
@@ -26,6 +27,7 @@ import io.ruthven.protocol.command.PutInstrument;
 import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.RegisterShard;
 import io.ruthven.protocol.command.Result;
+import io.ruthven.protocol.command.Retirement;
 import io.ruthven.protocol.command.Reversal;
 import io.ruthven.protocol.command.StartMigration;
 import io.ruthven.protocol.command.StartSharding;
@@ -128,6 +130,23 @@ class MigrationDifferentialTest {
                         .isEqualTo(id == lastId || dayOffset < openedDayOffset ? Reason.ROW_HAS_BALANCE : Reason.NONE);
             }
         }
+    }
+
+    /** Only the replica that has restarted knows that the instrument has no rows, and the comparison requires equal checkpoints. */
+    @Test
+    void retiredRowsGiveTheSameStateWithAndWithoutARestart() {
+        Run run = new Run(3, position -> List.of());
+        run.requireApplied(Commands.createFill("buy", "1", "0"));
+        run.requireApplied(Commands.createFill("sell", "-1", "0"));
+        long pinPosition = run.requireApplied(Commands.createPin(1, "eod", false, true));
+        run.requireApplied(new CloseDates(Commands.DATE.plusDays(1), pinPosition, "checksum", true));
+        run.requireApplied(new Retirement(Commands.createBackOfficeId(1, "retire"), Commands.STOCK, false, "flat"));
+        assertThat(run.sharded.state.getRows()).isEmpty();
+
+        run.startMigration(0);
+        run.requireApplied(new CheckpointSlices(true));
+        run.requireApplied(new DropLocalRows());
+        run.comparison.finish();
     }
 
     /** There are enough accounts for most rows to have no booking before their opening position. */
