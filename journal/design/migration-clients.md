@@ -52,3 +52,9 @@ format 2; a field or a parameter would be refused by a replica of 0.3.0.
 | A data directory, a backup and three cuts written by each of 0.1.0, 0.2.0 and 0.3.0: 60,000 fills and amendments, a split, an expiry, two ends of day | Equal cut bytes, rows and exported fills; each resend is a duplicate |
 | Each of them migrated, and then given a split, 20,000 fills, an expiry and an end of day that retires rows | The 48,257 rows equal those of an unsharded cluster, and the earlier cuts keep their bytes |
 | Value at risk of 0.3.0 and today on one cut of 2,000 accounts | They differ by at most 8e-16 of the value |
+
+## A client that hears no leader
+
+The independent check found that a client of one follower never learned the shard servers: a follower's directory counted only at a higher membership index, which
+new shard servers do not raise. Its reads then failed for good after the drop. Such a client also wrote its old directory into a configuration that it shared with others, at each change of a session.
+A follower's directory now counts unless it lists fewer servers, and only a new selection or the leader's is written (`DiscoveryTest`).

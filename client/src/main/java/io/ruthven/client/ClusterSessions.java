@@ -225,6 +225,9 @@ final class ClusterSessions {
     /** Keeps a session with each current voter, unless the client is restricted to some replicas. */
     private void followDirectory() {
         ClusterDirectory directory = directorySelector.selectDirectory(sessions);
+        if (directory == null && config.getDirectory() == null) {
+            directory = directorySelector.getSelected();
+        }
         if (directory != null) {
             config.learnDirectory(directory);
         }

@@ -1,5 +1,6 @@
 package io.ruthven.client;
 
+import io.ruthven.protocol.wire.ClusterDirectory;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Command;
@@ -96,6 +97,11 @@ final class ScriptedReplica {
     void sendNotice(Response.LeaderNotice current) {
         notice = current;
         link.sendResponse(Frame.NOTICE_ID, notice);
+        cluster.advanceMs(0);
+    }
+
+    void announceDirectory(ClusterDirectory directory) {
+        link.sendResponse(Frame.NOTICE_ID, directory);
         cluster.advanceMs(0);
     }
 
