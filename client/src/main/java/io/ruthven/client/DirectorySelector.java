@@ -1,8 +1,8 @@
 package io.ruthven.client;
 
-import java.util.Objects;
 import io.ruthven.protocol.wire.ClusterDirectory;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +55,8 @@ final class DirectorySelector {
                         && session.isServing()
                         && session.knowsLeader()
                         && (!directory.voterIds().contains(session.getReplicaId())
-                                || (directory.voterIds().equals(selected.voterIds()) && directory.servers().size() >= selected.servers().size())));
+                                || (directory.voterIds().equals(selected.voterIds())
+                                        && directory.servers().size()
+                                                >= selected.servers().size())));
     }
 }

@@ -1,12 +1,12 @@
 package io.ruthven.client;
 
-import io.ruthven.protocol.wire.ClusterDirectory;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.Result;
 import io.ruthven.protocol.handshake.HandshakeMessage;
 import io.ruthven.protocol.handshake.Token;
+import io.ruthven.protocol.wire.ClusterDirectory;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Frame;
 import io.ruthven.protocol.wire.ReadBarrier;

@@ -311,11 +311,12 @@ final class CopyManager implements FeedApplier.Host, FileKeeper.Host {
 
     /** A main feed without copies serves nothing, so it waits without a timeout. */
     private void holdFeed(FeedApplier applier, long position) {
-        if (!applier.equals(main)) {
-            catchUpHoldPosition = position;
+        if (catchUp == null || catchUp.isReplayingAt(position)) {
+            // The request was for an earlier catch-up feed. The current one cannot join there.
             return;
         }
-        if (catchUp == null) {
+        if (!applier.equals(main)) {
+            catchUpHoldPosition = position;
             return;
         }
         mainHoldPosition = position;

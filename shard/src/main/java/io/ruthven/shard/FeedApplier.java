@@ -130,7 +130,11 @@ final class FeedApplier implements FeedListener {
 
     /** Returns whether it has yet to reach the position at which the log ended when it started. */
     boolean isReplaying() {
-        return applied.position() < livePosition;
+        return isReplayingAt(applied.position());
+    }
+
+    boolean isReplayingAt(long position) {
+        return position < livePosition;
     }
 
     /** Returns why the feed has no source, or an empty string. */
