@@ -61,5 +61,12 @@ I had guessed that the scan would be the cost. It was the random lookup of each 
 A second copy restarts at every checkpoint and must write the same bytes. `ReleasedBookMigrationTest` does the like with the released data directories and real servers in the simulator.
 `bin/simulate --migration` adds faults.
 
-One run on real processes migrated 10 million rows and a million accounts under 20,000 fills/s, with three voters and three shard servers on 8 shared cores: `start` took 55 s, `finish` 2 s,
-and all 12.2 million acknowledgements and the last cut were verified. Its latencies mean nothing, because the voters' heaps of 1.8 GB were full before the migration began.
+Two single runs on real processes, with three voters, three shard servers and 20,000 fills/s on 8 cores of an overloaded machine. `bench` verified every acknowledgement and the last cut.
+
+| Book | `start` | `finish` | Longest gap between acknowledgements | Leader changes |
+| --- | --- | --- | --- | --- |
+| 3 million rows, 300,000 accounts | 32 s | 1.7 s | 209 ms | 0 |
+| 10 million rows, a million accounts | 55 s | 2 s | 20 s | 3 or more |
+
+In the second run the voters' heaps of 1.8 GB were full before the migration began, so they refused fills and passed the leadership on. It shows only that such a cluster can still migrate.
+Nothing was measured on a quiet machine, or above 10 million rows.
