@@ -16,3 +16,11 @@ slow replica still hedges.
 
 Through a throttling proxy, one run each, the same cut now transfers 1,689,328 bytes at 50 KB/s, 1,677,556 at 125 KB/s and
 1,672,657 at 1.25 MB/s. With TLS, progress shows once per record of 16 KB; I have not measured that.
+
+## Format 2
+
+When format 2 became the default, the same case transferred 2.21, 1.68 and 1.73 times the file. Its download started no round on a slow link, but an idle server still
+repeated overdue requests. With the same condition on repeats it transfers 1,776,907, 1,674,305 and 1,673,872 bytes.
+
+A cut of many slices may have no part of 64 KiB, so one incomplete frame would have stopped all repeats for a second on a fast link. The link therefore also
+counts as fast once all parts together have arrived at 2.5 MB/s.

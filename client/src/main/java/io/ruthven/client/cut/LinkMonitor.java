@@ -9,7 +9,7 @@ import java.util.List;
 final class LinkMonitor {
     private static final long SILENCE_TIMEOUT_NS = 1_000_000_000;
 
-    /** A part that arrives at 2.5 MB/s shows that the client's own link has room for repeats. */
+    /** A part, or all parts together, arriving at 2.5 MB/s show that the client's own link has room for repeats. */
     private static final long FAST_NS_PER_BYTE = 400;
 
     private static final int MIN_MEASURED_BYTES = 64 << 10;
@@ -17,7 +17,9 @@ final class LinkMonitor {
     private final List<? extends CutStream> streams;
     private final int[] partialByteCounts;
     private long tickNs;
+    private long firstBytesNs;
     private long lastBytesNs;
+    private long partByteCount;
     private boolean hasPartialBytes;
     private boolean isFast;
 
@@ -37,6 +39,7 @@ final class LinkMonitor {
             partialByteCounts[index] = byteCount;
         }
         if (hasProgress) {
+            recordFirstBytes();
             hasPartialBytes = true;
             lastBytesNs = nowNs;
         }
@@ -49,7 +52,19 @@ final class LinkMonitor {
     }
 
     void recordPart(int byteCount, long requestNs) {
-        isFast |= byteCount >= MIN_MEASURED_BYTES && tickNs - requestNs <= byteCount * FAST_NS_PER_BYTE;
+        recordFirstBytes();
+        partByteCount += byteCount;
+        isFast |= isFastTransfer(byteCount, requestNs) || isFastTransfer(partByteCount, firstBytesNs);
+    }
+
+    private void recordFirstBytes() {
+        if (!hasPartialBytes && partByteCount == 0) {
+            firstBytesNs = tickNs;
+        }
+    }
+
+    private boolean isFastTransfer(long byteCount, long startNs) {
+        return byteCount >= MIN_MEASURED_BYTES && tickNs - startNs <= byteCount * FAST_NS_PER_BYTE;
     }
 
     boolean isSlow() {

@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Replicas are asked for the root, and the copies of each piece for its layout. Every server that has answered keeps a
  * window of part requests open, in the order in which it renders, so parts leave as they are rendered, a faster server sends
  * more and a dead one nothing. Once the root has arrived, two copies have rendered each piece, and an idle server repeats
- * the requests that are overdue at another. When progress stops, a new round asks one more server for each piece.
+ * the requests that are overdue at another. When progress stops, a new round asks one more server for each piece. Neither
+ * happens while the {@link LinkMonitor} finds the client's own link slow.
  */
 final class PieceDownload implements Download {
     /** A request is repeated when it is older than this plus twice the latency of the idle server. */
@@ -130,6 +131,7 @@ final class PieceDownload implements Download {
     synchronized void start() {
         lastProgressNs = clockNs.getAsLong();
         lastRetryNs = lastProgressNs;
+        linkMonitor.pollProgress(lastProgressNs);
         setRoundTimeout(lastProgressNs, plan.roundTimeoutNs);
         PieceHash knownHash = plan.knownHash;
         if (knownHash != null) {
@@ -406,7 +408,7 @@ final class PieceDownload implements Download {
         for (PieceTransfer next = link.findNextPiece(); next != null; next = link.findNextPiece()) {
             requestPart(link, next, next.findUnrequestedIndex(link.getServerId()));
         }
-        if (hashes != null && link.hasIdleStream()) {
+        if (hashes != null && link.hasIdleStream() && !linkMonitor.isSlow()) {
             repeatOverdueRequests(link);
         }
     }

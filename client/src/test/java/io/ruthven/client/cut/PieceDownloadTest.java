@@ -60,11 +60,17 @@ class PieceDownloadTest {
         int partCount;
         int maxOpenCount;
         int referencePartCount;
+        boolean showsPartialBytes;
         BiFunction<Request, Response, List<Response>> fault = (request, response) -> List.of(response);
 
         @Override
         public long getMinLatencyNs() {
             return minLatencyNs;
+        }
+
+        @Override
+        public int getPartialByteCount() {
+            return showsPartialBytes && nowNs < idleNs ? (int) (nowNs / MILLISECOND_NS) : 0;
         }
 
         @Override
@@ -148,6 +154,28 @@ class PieceDownloadTest {
     @Test
     void otherCopiesRepeatTheRequestsOfASlowOne() {
         servers.get(4).serviceNs = 40 * MILLISECOND_NS;
+
+        assertDownloads(ALL, 3);
+
+        assertThat(nowNs).isLessThan(60 * MILLISECOND_NS);
+    }
+
+    @Test
+    void slowLinkCarriesEachPartOnce() {
+        servers.forEach((id, server) -> {
+            server.serviceNs = (id == 4 ? 2000 : 200) * MILLISECOND_NS;
+            server.showsPartialBytes = true;
+        });
+
+        assertDownloads(ALL, 3);
+
+        assertThat(countSentParts()).isEqualTo(PART_COUNT);
+    }
+
+    @Test
+    void partialBytesOnAFastLinkDoNotDelayRepeats() {
+        servers.get(4).serviceNs = 400 * MILLISECOND_NS;
+        servers.get(4).showsPartialBytes = true;
 
         assertDownloads(ALL, 3);
 
