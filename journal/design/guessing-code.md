@@ -53,3 +53,7 @@ The other 292 change the contents on purpose. No variant was misread:
 - The two other results are desks spelled `equities.` and in full-width letters, which are other names.
 
 The same variants ran against 0.3.0. Two refusals are new, each with an upgrade step: the extra column, and serial dates in a file of marks beside `--as-of`, which 0.3.0 ignored.
+
+## Thirty FIX connections
+
+`benchmarks/fix-gateway` with 30 sessions at b825009c, on 32 idle cores: 269,549, 272,778 and 273,197 reports/s, against the target of 250,000. The slowest gateway had 10,900 to 11,000.

@@ -33,10 +33,22 @@ The wrong guess was that parsing limited the first version, so the dry runs were
 out of 8. The rest was waiting: an HTTP client could not count its attempts, so the leader committed each 128 commands before it admitted the next.
 
 What remains is about 1 µs per fill for the check, which Python's casts bound, and then 1.5 µs for the ordered requests, whose submissions do not overlap.
-Account names in a sharded cluster miss the goal, because each 3,500 bytes of names take a marker in the log.
+Account names in a sharded cluster missed the goal, which I put down to the marker that each 3,500 bytes of names take in the log; see below.
 
 ## Decisions
 
 - **Floats.** A float64 is accepted if its shortest decimal has at most 15 digits. That takes what `read_csv` produces, and refuses `0.1 + 0.2`. float32 is refused by type: 1234.5601 looks like 1234.56.
 - **Nulls.** JSON ignores a null `side`. In a frame that would book a sale as a purchase, so a null is an empty cell.
 - **A name that has moved.** A long table is resolved once, so its retries have the same bytes. If it is submitted again after a name has moved, the row is a `conflict`, where a short table gets `unknown`.
+
+## Names on a sharded cluster
+
+The markers were not the cost. Each shard server hashed and sorted a marker's 500 keys, and built a set of them, once for each of its 256 slices. It now does so once per marker, and Python
+runs six dry runs at once instead of three. The two changes were not measured apart. Thousand fills/s in three calls of a new cluster, in alternating runs on 32 idle cores:
+
+| Version | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| b4dbc5e2 | 152, 219, 214 | 170, 225, 226 | 169, 204, 206 |
+| b825009c | 253, 369, 394 | 228, 333, 327 | 244, 342, 354 |
+
+The first call of a new cluster still misses the target in two runs of three.

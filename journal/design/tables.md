@@ -48,6 +48,9 @@ every run, so these are upper bounds. A run on a separate machine timed out befo
 
 So a periodic publisher meets the goals, and a single Parquet run did not here; `cut create` took 0.7 s in the same conditions.
 
+On 32 idle cores, commit b825009c, nine single runs took 1.61 to 1.94 s to a directory and 2.47 to 2.64 s to S3, and a further cut 0.3 and 0.5 to 0.6 s. So the
+directory had met the goal all along, and S3 misses it by its start-up. PostgreSQL was not timed there.
+
 The first version sent the parts of an upload one at a time, and opened the destination before it requested the cut. In a trace of one S3 run, 2.7 s passed between the first
 SDK class and the first response: 2,053 SDK classes and 603 of Jackson are outside the class-data archive. An archive for them is the next step.
 With 256 slices, C1 alone took 8.6 s of CPU instead of 13.8 for a directory, and 12.9 instead of 17.6 for S3.
