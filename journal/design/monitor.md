@@ -72,9 +72,37 @@ decimals sent every row through `BigDecimal` once marks and rates had more toget
 | Holdings, three runs | 2 million | 5.7, 6.1, 5.6 | 41, 51, 47 | 30, 30, 30 |
 | Holdings, three runs | 100 million | 1,327, 1,212, 1,020 | 1,966, 1,647, 1,556 | 15, 16, 21 |
 
-**The target of 1 s on 100 million rows is missed.** The third wrong guess was a p99 of about 0.7 s with holdings. Those runs had no timing of the phases, so the split between the
+**These runs missed the target of 1 s on 100 million rows.** The third wrong guess was a p99 of about 0.7 s with holdings. Those runs had no timing of the phases, so the split between the
 scan for the 50,000 clients, the fills and the preparation of 400,000 prices is unknown. The next run should have it, and should also try limits on large groups only, which need no scan
 and were not measured on a cluster.
+
+## Where the time went
+
+The monitor now times the phases of its thread. The change below preceded the first complete run with that timing, so the split of the earlier runs is still unknown.
+
+Each group of three or more accounts that is too small for holdings by instrument keeps its quantities in two arrays, and its cash by currency and scale. A fill appends one entry, and new marks read 12 bytes per row in sequence.
+CPU time in ns per row of `ScanBenchmark`, with 10 million rows, 400,000 instruments and 5,000 clients on an overloaded machine, once each:
+
+| Version | New marks | One fill |
+| --- | --- | --- |
+| Scan of the accounts | 75 | 2,400 |
+| Arrays, and each block's factors loaded in a loop of their own | 14 | 2,760 |
+
+Without that loop, the arrays took 33 ns per row on 20 desks, against 44 for the scan: the lookup of the factors was the cost, not the rows.
+
+One run on 100 million rows then had a median of 598 ms and a p99 of 1,180 ms, with events for 25 of 31 marks versions, on 5.0 cores instead of 8:
+
+| Phase | Share of the thread |
+| --- | --- |
+| Bookings | 71% |
+| Revaluing | 9% |
+| Reads of the page | 9% |
+| Fetching marks | 5% |
+| Preparing prices | 4% |
+| Waiting | 1% |
+
+**The target is still missed, because the thread is saturated.** The fourth wrong guess was that the scan mattered most. A fill takes 2.9 microseconds on this book, not the 1.2 measured on 5 million rows. It removes and adds its row in the
+holdings and cells of the firm, a desk, an entity, a sector and a client. Applying the difference once would remove about half of those updates; dividing the sets among threads would do more. Neither was built.
 
 ## The day's profit
 

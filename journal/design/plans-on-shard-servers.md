@@ -26,10 +26,31 @@ The two kinds of subscribers need different chunks for one position, so a source
 A copy does not know the digest of a plan before it has applied it, because the terms contain the booking's date and later runs replace accounts. So a read applies its whole slice's
 part first: 27,000 accounts. Computing digests from the parts would have allowed one account at a time, for much more code. A plan with removals applies at its commit, because those do not commute with later deltas.
 
+A marker makes a copy apply everything at once, and the postponed checkpoint is due directly after the commit. Nothing tells the leader when the servers have finished, so it postpones
+checkpoints and cuts for 0.2 ms per part. That was not measured by itself.
+
+## Measurements
+
+`bench --scenario large-split --holders 7000000`, once per topology on 32 cores at 250,000 fills/s. Longest waits in milliseconds; both runs were verified and had no election.
+
+| Action | 3 shard servers: read before | Read | Fill | Unsharded: read | Fill |
+| --- | --- | --- | --- | --- | --- |
+| None | 30 | (313) | (214) | 8 | 8 |
+| Split | 46 | (860) | (655) | 61 | 79 |
+| Reversal | 647 | (377) | (154) | 348 | 18 |
+| Late split | 1,991 | 92 | 28 | 13 | 16 |
+| Expiry | 553 | 79 | 19 | 12 | 40 |
+
+The host withheld 1,532 CPU-seconds from the sharded run. The period without an action suggests that this was at its start, so the figures in parentheses prove nothing either way, and the run needs a repeat.
+Its slowest cut took 2,957 ms, at an unknown time, and the unsharded one 1,980 ms.
+
+The unsharded read of 348 ms was on a quiet host. An earlier run had 12 ms there, and this work did not change that read path. The cause is unknown.
+
 ## Retirements
 
 The commit of a retirement inserted each account into a persistent set, for about a microsecond each. Inserting blocks of 64 IDs would have helped only where holders are dense. Every replica now keeps a bitmap
 of the accounts that the parts change, and the commit adds its words to a bitmap in the catalog: at most 780,000 for 50 million accounts. Checkpoints keep their bytes.
+The commit was not timed at scale. The row threads still apply all removals before later changes, so account reads wait for those.
 
 ## A plan that exceeds the heap
 

@@ -84,6 +84,5 @@ and a sorted array, 2 million holders took 7.9, 8.0, 8.0 and 6.0 s instead of 10
 
 ## Left
 
-- A retirement of flat rows records each account in a persistent set at its commit, which takes the sequencer time in proportion to them.
-- A shard server applies a plan as one page of the feed, so reads and cuts wait for that.
+- [A later entry](plans-on-shard-servers.md) covers the commit of a retirement, and the reads of shard servers.
 - One thread plans, through `BigDecimal`. The accounts are independent, so more threads would divide the first round.
