@@ -6,13 +6,12 @@ import io.ruthven.protocol.wire.SliceStatus;
 import io.ruthven.rows.position.PagePool;
 import io.ruthven.rows.slice.CheckpointSplitter;
 import io.ruthven.rows.slice.Slice;
+import io.ruthven.server.store.CheckpointParts;
 import io.ruthven.server.store.FileDownload;
 import io.ruthven.server.store.FileSource;
-import io.ruthven.server.store.StateStore;
 import io.ruthven.server.store.StoreSettings;
 import io.ruthven.shard.SliceCopies.Copy;
 import io.ruthven.shard.file.PeerSources;
-import io.ruthven.state.StateSnapshot;
 import io.ruthven.storage.file.CorruptFileException;
 import io.ruthven.storage.file.DataDirectory;
 import io.ruthven.storage.file.IoPacer;
@@ -130,7 +129,8 @@ final class OriginLoader {
 
     /** Runs on the worker. The accounts are decoded once, and each row thread then reads the rows of its slices. */
     private void splitCheckpoint(long position, List<Integer> slices, Consumer<List<Copy>> onLoaded) {
-        CheckpointSplitter splitter = readSnapshot(input -> StateSnapshot.readSplitter(input, threads.getSliceCount()));
+        CheckpointSplitter splitter =
+                readCheckpoint(input -> CheckpointParts.readSplitter(input, threads.getSliceCount()));
         client.getLoop()
                 .execute(() -> threads.loadCopies(
                         position,
@@ -142,8 +142,8 @@ final class OriginLoader {
 
     private Map<Integer, Slice> loadSlices(CheckpointSplitter splitter, List<Integer> slices, PagePool pool) {
         try {
-            return readSnapshot(input -> {
-                StateSnapshot.skipToRows(input);
+            return readCheckpoint(input -> {
+                CheckpointParts.skipToRows(input);
                 return splitter.loadSlices(input, slices, pool);
             });
         } catch (UncheckedIOException | CorruptFileException e) {
@@ -152,15 +152,13 @@ final class OriginLoader {
         }
     }
 
-    private interface SnapshotReader<T> {
-        T readSnapshot(InputStream input) throws IOException;
+    private interface CheckpointReader<T> {
+        T readCheckpoint(InputStream input) throws IOException;
     }
 
-    private <T> T readSnapshot(SnapshotReader<T> reader) {
+    private <T> T readCheckpoint(CheckpointReader<T> reader) {
         try (SealedFile file = SealedFile.open(directory.openFile(FILE_NAME), sealedName)) {
-            InputStream input = file.openStream(IoPacer.UNPACED);
-            StateStore.skipToSnapshot(input);
-            return reader.readSnapshot(input);
+            return reader.readCheckpoint(file.openStream(IoPacer.UNPACED));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -4,6 +4,7 @@ import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.GatherBuffer;
 import io.ruthven.protocol.MalformedDataException;
+import io.ruthven.protocol.command.AttributeOwner;
 import io.ruthven.protocol.command.Genesis;
 import io.ruthven.protocol.command.SourceStatistics;
 import io.ruthven.protocol.feed.ChangeSink;
@@ -107,10 +108,14 @@ public final class StateSnapshot implements AutoCloseable {
     /** Reads the accounts and instruments from the start of a snapshot of voters with rows. */
     public static CheckpointSplitter readSplitter(InputStream input, int sliceCount) throws IOException {
         ReferenceCatalog reference = Catalogs.decode(readHeader(input)).getReference();
-        return new CheckpointSplitter(sliceCount, reference.getAccounts(), reference.getAttributes(), instrumentId -> {
-            RowScales scales = reference.getRowScales(instrumentId);
-            return ChangeSink.packScales(scales.quantityScale(), scales.cashScale());
-        });
+        return new CheckpointSplitter(
+                sliceCount,
+                reference.getAccounts(),
+                accountId -> reference.getAttributes().getAttributes(AttributeOwner.ACCOUNT, accountId),
+                instrumentId -> {
+                    RowScales scales = reference.getRowScales(instrumentId);
+                    return ChangeSink.packScales(scales.quantityScale(), scales.cashScale());
+                });
     }
 
     private static ByteReader readHeader(InputStream input) throws IOException {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.Checkpoint;
 import io.ruthven.protocol.command.Command;
-import io.ruthven.protocol.command.Instrument;
 import io.ruthven.protocol.command.MigrationCommand;
 import io.ruthven.protocol.command.RowValue;
 import io.ruthven.protocol.command.StartSharding;
@@ -15,10 +14,8 @@ import io.ruthven.protocol.slice.Slices;
 import io.ruthven.rows.position.Balance;
 import io.ruthven.rows.position.PagePool;
 import io.ruthven.rows.position.RowScan;
-import io.ruthven.rows.slice.CheckpointSplitter;
 import io.ruthven.rows.slice.Slice;
 import io.ruthven.rows.slice.SliceSnapshot;
-import io.ruthven.state.catalog.ReferenceCatalog;
 import io.ruthven.state.feed.ChangeExtractor;
 import io.ruthven.state.history.FillHistory;
 import java.io.ByteArrayInputStream;
@@ -81,14 +78,8 @@ class CheckpointSplitterTest {
 
     private Map<Integer, Slice> splitCheckpoint(StateFixture state, long position, List<Integer> slices)
             throws IOException {
-        ReferenceCatalog reference = state.machine.getReferenceData();
         InputStream input = new ByteArrayInputStream(state.checkpoints.get(position));
-        StateSnapshot.skipToRows(input);
-        return new CheckpointSplitter(SLICE_COUNT, reference.getAccounts(), reference.getAttributes(), instrumentId -> {
-                    Instrument instrument = reference.findInstrument(instrumentId);
-                    return ChangeSink.packScales(instrument.quantityScale(), instrument.getCashScale());
-                })
-                .loadSlices(input, slices, pool);
+        return StateSnapshot.readSplitter(input, SLICE_COUNT).loadSlices(input, slices, pool);
     }
 
     private static void applyFeed(StateFixture state, long afterPosition, int slice, Slice target) {

@@ -1,10 +1,9 @@
 package io.ruthven.rows.slice;
 
 import io.ruthven.protocol.command.Account;
-import io.ruthven.protocol.command.AttributeOwner;
+import io.ruthven.protocol.command.Attributes;
 import io.ruthven.protocol.feed.ChangeDigests;
 import io.ruthven.protocol.slice.Slices;
-import io.ruthven.rows.cut.AttributeTables;
 import io.ruthven.rows.position.PagePool;
 import io.ruthven.rows.position.UnscaledRows;
 import java.io.IOException;
@@ -25,7 +24,10 @@ import org.jspecify.annotations.Nullable;
  * @param scalesByInstrument returns what {@link io.ruthven.protocol.feed.ChangeSink#packScales} does
  */
 public record CheckpointSplitter(
-        int sliceCount, Collection<Account> accounts, AttributeTables attributes, IntUnaryOperator scalesByInstrument) {
+        int sliceCount,
+        Collection<Account> accounts,
+        IntFunction<Attributes> attributesByAccount,
+        IntUnaryOperator scalesByInstrument) {
     /** Returns only {@code slices}, by index, so that the caller bounds the memory. Their change digests start here. */
     public NavigableMap<Integer, Slice> loadSlices(
             InputStream checkpointRows, Collection<Integer> slices, PagePool pool) throws IOException {
@@ -38,7 +40,7 @@ public record CheckpointSplitter(
             Slice slice = byAccount.apply(account.id());
             if (slice != null) {
                 slice.putAccount(account);
-                slice.setAttributes(account.id(), attributes.getAttributes(AttributeOwner.ACCOUNT, account.id()));
+                slice.setAttributes(account.id(), attributesByAccount.apply(account.id()));
             }
         }
         UnscaledRows.readRows(

@@ -16,8 +16,6 @@ import io.ruthven.storage.log.SegmentedLog;
 import io.ruthven.storage.sealed.SealedFileInfo;
 import io.ruthven.storage.sealed.SealedFileNames;
 import io.ruthven.storage.sealed.VerifiedDirectory;
-import java.io.IOException;
-import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -263,11 +261,6 @@ public final class StateStore {
                 () -> Optional.ofNullable(
                         environment.directory().findExpectedFile(CheckpointFiles.formatName(position))),
                 fileServer.executor());
-    }
-
-    /** Advances {@code input} from the start of a checkpoint file to its {@link StateSnapshot}. */
-    public static void skipToSnapshot(InputStream input) throws IOException {
-        CheckpointFiles.readHeader(input);
     }
 
     /** Returns the recently measured free space of the disk. Thread-safe. */
