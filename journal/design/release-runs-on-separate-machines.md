@@ -76,3 +76,8 @@ The slowest download is 1.06 times the slowest raw round. Four times the rows on
 One workers' machine was last in nearly every cut, with a median of 991; the next had 786. It lost the most to its host.
 
 After the first run, each workers' machine fetched its slices of a cut that had left the servers' memory, at the same time: 22 to 26 s with the start of the JVM, against a target of 60.
+
+## Further questions
+
+5. The slowest workers' machine decides downloads and risk. Do the 60 machines that the targets allow, 33 of them for workers, meet them? What does a dead shard server cost there?
+6. How long does the migration of 100 million rows take under load, and what do the fills notice? Three voters, six shard servers and a generator.
