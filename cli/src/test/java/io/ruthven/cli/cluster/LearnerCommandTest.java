@@ -91,8 +91,12 @@ class LearnerCommandTest {
 
             JsonNode backup = fixture.runJson(arguments);
 
-            assertThat(HistoryToken.parse(Files.readString(file)).position())
-                    .isEqualTo(backup.get("position").asLong());
+            // The voters log their checksum reports after the checkpoint, and the backup's queries may see them.
+            long backupPosition = backup.get("position").asLong();
+            HistoryToken token = HistoryToken.parse(Files.readString(file));
+            assertThat(token.position()).isBetween(backupPosition, backupPosition + SETTINGS.replicaCount());
+            fixture.runCommand("positions", "--account", "alpha", "--history-file", file)
+                    .assertExitStatus(0);
         }
     }
 
