@@ -69,4 +69,8 @@ Two single runs on real processes, with three voters, three shard servers and 20
 | 10 million rows, a million accounts | 55 s | 2 s | 20 s | 3 or more |
 
 In the second run the voters' heaps of 1.8 GB were full before the migration began, so they refused fills and passed the leadership on. It shows only that such a cluster can still migrate.
-Nothing was measured on a quiet machine, or above 10 million rows.
+
+One run on separate machines migrated 100 million rows and 10 million accounts under 250,000 fills/s in 90 s, and was verified. Fills stopped for 39.6 s before the drop, and twice for 7 s after it.
+The voters' disks of 24 GB were 97% full at the end. The reserve is 1 GiB and twice the last checkpoint, so it fell by 2.5 GB at the drop, which is when the fills resumed; the leader's heap was 3 GB below its limit.
+That points to `disk_full`, but no voter logged its condition. They now do. The GC logs also showed that two voters kept the pages of the dropped rows, because free pages returned
+to the heap only at `memory_full`. A sharded voter now releases them at once.

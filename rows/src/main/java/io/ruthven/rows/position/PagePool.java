@@ -21,6 +21,9 @@ public final class PagePool {
     /** Slabs grow by a factor of 4 from one page, so this many hold 85 pages. */
     private static final int SMALL_SLAB_COUNT = 4;
 
+    /** With fewer free pages, {@link #releaseFreeSlabs} does nothing. */
+    static final int MIN_RELEASABLE_PAGE_COUNT = 2 * MAX_PAGES_PER_SLAB;
+
     /** One step of {@link #releaseFreeSlabs} copies at most this many slabs, which takes about 10 ms. */
     private static final int MAX_RELEASED_SLAB_COUNT = 8;
 

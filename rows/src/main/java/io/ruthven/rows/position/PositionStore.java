@@ -117,6 +117,16 @@ public final class PositionStore {
         }
     }
 
+    /** Returns whether {@link #releaseFreeSlabs} has work left. */
+    public boolean hasFreeSlabs() {
+        for (Shard shard : shards) {
+            if (shard.countSparePages() >= PagePool.MIN_RELEASABLE_PAGE_COUNT) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Removes every row and keeps the memory for new ones. Open snapshots stay valid. Drains every shard. */
     public void removeAllRows() {
         for (Shard shard : shards) {

@@ -421,6 +421,24 @@ class PositionStoreTest {
     }
 
     @Test
+    void slabsOfRemovedRowsAreReleasedInFinitelyManySteps() {
+        PositionStore emptied = new PositionStore(PositionSettings.createDefault(1), Runnable::run);
+        for (int accountId = 1; accountId <= 600_000; accountId++) {
+            emptied.addDelta(accountId, 1, 0, 1, 0, 1);
+        }
+        emptied.countRows();
+        assertThat(emptied.hasFreeSlabs()).isFalse();
+
+        emptied.removeAllRows();
+        emptied.takeSnapshot().join().close();
+
+        assertThat(emptied.hasFreeSlabs()).isTrue();
+        emptied.releaseFreeSlabs();
+        emptied.releaseFreeSlabs();
+        assertThat(emptied.hasFreeSlabs()).isFalse();
+    }
+
+    @Test
     void closedSnapshotRefusesReads() {
         PositionStore store = new PositionStore(PositionSettings.createSmall(1), Runnable::run);
         addDelta(store, 1, 1);

@@ -340,7 +340,11 @@ public final class Sequencer {
                         admission.advanceWaits(environment.settings().raft().getTickIntervalNs()),
                         internalCommands);
         nextCutBytes = applier.isLoaded() ? applier.getState().getPositions().getEncodedBytes() : 0;
-        if (isMemoryLow && applier.isLoaded()) {
+        // The pages of the rows that a migration has dropped are never used again.
+        if (applier.isLoaded()
+                && (isMemoryLow
+                        || (applier.getState().isSharded()
+                                && applier.getState().getPositions().hasFreeSlabs()))) {
             applier.getState().getPositions().releaseFreeSlabs();
         }
         activity = new ReplicaActivity(

@@ -32,6 +32,7 @@ public final class HealthMonitor {
     private final HealthHistory history;
     private final Supplier<ResourcePressure> ownPressure;
     private @Nullable Failure followerRefusal;
+    private ResourcePressure loggedPressure = ResourcePressure.NONE;
     private Condition slowness = Condition.HEALTHY;
     private boolean isCpuContended;
     private boolean isOwnLinkDelayed;
@@ -73,6 +74,7 @@ public final class HealthMonitor {
         if (!peers.getSlownessDetector().takeSample(nowNs, peers.getQuorumDistanceMs() * 1_000_000)) {
             return;
         }
+        logPressure(ownPressure.get());
         publishSlowness(peers.getSlownessDetector().getSlowness());
         publishContention(hasFewCores && peers.getSlownessDetector().isCpuContended());
         isOwnLinkDelayed = peers.areAllLinksDelayed();
@@ -110,6 +112,19 @@ public final class HealthMonitor {
             LOG.warn("Giving up the leadership: {}", decision.reason());
         }
         return isStarted;
+    }
+
+    private void logPressure(ResourcePressure current) {
+        if (current != loggedPressure) {
+            loggedPressure = current;
+            Failure refusal = current.toRefusal(ownId);
+            if (refusal == null) {
+                LOG.info("This replica has enough heap and disk space again");
+            } else {
+                LOG.warn(
+                        "Fills are refused while the leader or a majority is in this condition: {}", refusal.message());
+            }
+        }
     }
 
     private void publishSlowness(Condition current) {
