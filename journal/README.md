@@ -147,6 +147,7 @@ Start with [consensus-core](design/consensus-core.md), [apply-pipeline](design/a
 | [account-bitmap](design/account-bitmap.md) | A voter keeps one bit per account, in a copy-on-write tree |
 | [watches-and-deferral](design/watches-and-deferral.md) | The leader logs the rows that a rule reads, and voters skip a command that lacks them |
 | [feed](design/feed.md) | Each history record has a trailer with all that a table of rows needs |
+| [plans-on-shard-servers](design/plans-on-shard-servers.md) | Shard servers receive the parts of a plan before its commit |
 | [row-digests](design/row-digests.md) | Voters maintain a linear digest of each bucket's rows |
 | [change-digest](design/change-digest.md) | A chained digest of the changes covers what the row digest cannot see |
 | [slices](design/slices.md) | How a slice stores its rows and accounts, and keeps its summary current |
@@ -154,12 +155,15 @@ Start with [consensus-core](design/consensus-core.md), [apply-pipeline](design/a
 | [shard-heap](design/shard-heap.md) | Pages are pooled per row thread, not per slice |
 | [sharded-cut-confirmation](design/sharded-cut-confirmation.md) | A cut's root is stored in the history, not in the checkpoint |
 | [clearing-downloads](design/clearing-downloads.md) | Shard servers relay the reference data, each part through one server |
+| [download-window](design/download-window.md) | A worker's streams share one window of open requests |
 | [paged-reads](design/paged-reads.md) | A marker gives a read one position, and a server encodes up to 32 MB ahead |
 | [verified-reads](design/verified-reads.md) | A copy answers only after two replicas have confirmed its digests |
 | [slice-durability](design/slice-durability.md) | History is deleted only below a position that three copies hold |
 | [slice-checkpoints](design/slice-checkpoints.md) | A copy encodes its rows in memory, and then writes them paced |
 | [slice-repair](design/slice-repair.md) | A reloading copy has its own pipeline, which joins the first at a common position |
 | [sharded-backups](design/sharded-backups.md) | A backup takes one copy of each retained slice file |
+| [migration](design/migration.md) | Shard servers split the voters' checkpoint, and the voters then switch their rules in place |
+| [migration-clients](design/migration-clients.md) | A client takes a cut's slices from its root, and moves its reads when a voter refuses one |
 
 ## Risk
 
@@ -189,6 +193,7 @@ Start with [consensus-core](design/consensus-core.md), [apply-pipeline](design/a
 | [ignored-columns](design/ignored-columns.md) | Unread columns were refused by their values; column mappings replaced that |
 | [unsigned-files](design/unsigned-files.md) | A file without signs refuses columns that may hold sides |
 | [column-mappings](design/column-mappings.md) | The user declares which values of an unread column are ordinary |
+| [guessing-code](design/guessing-code.md) | Declarations made `csv` smaller, but not `fix-gateway` |
 | [input-audit](design/input-audit.md) | Every FIX field and loader was compared with its specification |
 | [fix-gateway](design/fix-gateway.md) | The inbound sequence number is stored only after the cluster's acknowledgement |
 | [fix-report-capture](design/fix-report-capture.md) | A filter takes reports before the session layer can drop them |
@@ -228,6 +233,7 @@ Start with [consensus-core](design/consensus-core.md), [apply-pipeline](design/a
 | [peer-cut](design/peer-cut.md) | The peer's cut keeps its order between cuts, which makes the comparison fair |
 | [baseline](design/baseline.md) | The first commit that runs the main job |
 | [release-0.1-figures](design/release-0.1-figures.md) | All figures of release 0.1 |
+| [release-0.2-figures](design/release-0.2-figures.md) | All figures of release 0.2 |
 | [scale](design/scale.md) | Twenty million rows, a full day and uneven traffic |
 | [highest-rate](design/highest-rate.md) | Fills apply in spans; the disk then limits the rate |
 | [saturation](design/saturation.md) | What limited the highest rate of 0.2.0, which missed its target |
@@ -239,3 +245,5 @@ Start with [consensus-core](design/consensus-core.md), [apply-pipeline](design/a
 | [clearing-size](design/clearing-size.md) | 500 million rows on 52 machines |
 | [trading-day](design/trading-day.md) | Each step of a day at 100 million rows, on separate machines |
 | [sites-across-machines](design/sites-across-machines.md) | Changing the voters and losing each of three sites under load |
+| [release-0.4-figures](design/release-0.4-figures.md) | Every run on one machine, beside earlier versions and the peers |
+| [release-runs-on-separate-machines](design/release-runs-on-separate-machines.md) | The remaining targets of release 0.4, up to the clearing size |

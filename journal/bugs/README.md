@@ -157,6 +157,7 @@ Each entry has a bug's symptom, its cause, its fix and its test. A later entry m
 | [late-shard-registration](late-shard-registration.md) | A registration states the position at which its sender read the slice map |
 | [slice-map-before-genesis](slice-map-before-genesis.md) | The slice map is unavailable before the first Genesis |
 | [slower-copy-skips-its-checkpoint](slower-copy-skips-its-checkpoint.md) | A server downloads no file that its copy is computing |
+| [stale-join-requests](stale-join-requests.md) | No feed waits at a join request from before the catch-up started |
 | [oversized-history-record](oversized-history-record.md) | A command that exceeds a history record is rejected, and clients divide lookups |
 | [waits-for-rows](waits-for-rows.md) | A waiting batch is divided before its first command that reads |
 | [open-findings-of-sharded-clusters](open-findings-of-sharded-clusters.md) | The causes and outcomes of four findings |
@@ -188,6 +189,7 @@ Each entry has a bug's symptom, its cause, its fix and its test. A later entry m
 | [restore-directory-sync](restore-directory-sync.md) | `restore` syncs the directories that it creates |
 | [restore-exceeds-disk](restore-exceeds-disk.md) | Closed dates go straight to the archive |
 | [restore-guides](restore-guides.md) | The guides resend whole dates, and compare backups of all learners |
+| [late-s3-requests](late-s3-requests.md) | A late request causes only a refusal; the timeouts came from the proxy of the test |
 
 ## Memory and overload
 
@@ -262,6 +264,7 @@ Each entry has a bug's symptom, its cause, its fix and its test. A later entry m
 | [fix-trusted-logout-without-schedule](fix-trusted-logout-without-schedule.md) | Trusting a Logout needs a schedule |
 | [unrecorded-fix-gaps](unrecorded-fix-gaps.md) | Three more ways to skip numbers record a gap |
 | [fix-backlog-after-restore](fix-backlog-after-restore.md) | After a restore the backlog becomes unbooked |
+| [fix-backlog-never-drains](fix-backlog-never-drains.md) | Waiting backlog files are booked together |
 | [fix-batch-order](fix-batch-order.md) | A batch is submitted in the venue's order |
 | [fix-partial-cancel](fix-partial-cancel.md) | The cancel states its quantity, and the cluster compares it |
 | [fix-refused-amendment-order](fix-refused-amendment-order.md) | A withheld amendment is logged as a rejected command |
@@ -306,3 +309,4 @@ Each entry has a bug's symptom, its cause, its fix and its test. A later entry m
 | [review-of-changed-checks](review-of-changed-checks.md) | Each check that changed with the sharded tools was reviewed for strictness |
 | [probed-port-is-taken](probed-port-is-taken.md) | `PortReservation` holds the bound socket |
 | [socket-test-race](socket-test-race.md) | Each end of the connection has its own queue |
+| [simulated-render-time](simulated-render-time.md) | The simulator's cost of a render task scales with the slice count |
