@@ -48,7 +48,8 @@ format 2; a field or a parameter would be refused by a replica of 0.3.0.
 | --- | --- |
 | The 56 Python tests of 0.3.0, with its client and its `ruthven`, against today's servers | Pass |
 | The shell and Python blocks of its README, HTTP page and risk desk guide; its Java examples with its jar and with today's | Pass |
-| Its `backup` | Refuses version 4 by name. That step was missing from the changelog |
+| `bin/check-upgrade --migrate` from 4d49d120 to 1c46b16b, on a busy machine | The upgrade: 4,954,440 acknowledgements and 76 cuts verified, the longest gap 129 ms. The migration: 1,571,562 fills and 452 reads, cuts and snapshots verified through one abandon and four kills of the leader and a shard server. Twelve cuts keep their bytes, also in a restored backup |
+| The `backup` of 0.3.0 | Refuses version 4 by name. That step was missing from the changelog |
 | A data directory, a backup and three cuts written by each of 0.1.0, 0.2.0 and 0.3.0: 60,000 fills and amendments, a split, an expiry, two ends of day | Equal cut bytes, rows and exported fills; each resend is a duplicate |
 | Each of them migrated, and then given a split, 20,000 fills, an expiry and an end of day that retires rows | The 48,257 rows equal those of an unsharded cluster, and the earlier cuts keep their bytes |
 | Value at risk of 0.3.0 and today on one cut of 2,000 accounts | They differ by at most 8e-16 of the value |
