@@ -186,6 +186,8 @@ public final class SimulatedShardServer {
                 MIN_KEPT_CUT_COUNT << random.nextInt(4),
                 1L << 30);
         process = new SimulatedProcess(cluster.getNetwork(), getHost(), this::onFatalError);
+        process.divideTaskDurations(
+                "render", Math.max(1, cluster.getTopology().sliceCount() / MAX_FULL_DURATION_SLICE_COUNT));
         ShardServer server = new ShardServer(
                 getId(),
                 cluster.createConfig(getHost()),
@@ -194,8 +196,6 @@ public final class SimulatedShardServer {
                 process,
                 disk,
                 cluster::getPrincipals);
-        process.divideTaskDurations(
-                "render", Math.max(1, cluster.getTopology().sliceCount() / MAX_FULL_DURATION_SLICE_COUNT));
         disksByIncarnation.put(server.getIncarnation(), disk);
     }
 

@@ -6,8 +6,10 @@ import io.ruthven.runtime.Platform;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -28,6 +30,7 @@ public final class SimulatedProcess implements Platform, Clock {
     private final RandomGenerator random;
     private final List<SimulatedThread> threads = new ArrayList<>();
     private final List<Runnable> deferredSteps = new ArrayList<>();
+    private final Map<String, Integer> durationDivisors = new HashMap<>();
     private boolean running = true;
     private boolean paused;
     private long monotonicOffsetNs;
@@ -61,7 +64,7 @@ public final class SimulatedProcess implements Platform, Clock {
 
     @Override
     public Executor startWorkerPool(String name, int threadCount) {
-        return addThread(new SimulatedWorkerPool(this, name, threadCount));
+        return addThread(new SimulatedWorkerPool(this, name, threadCount, durationDivisors.getOrDefault(name, 1)));
     }
 
     /** Stops the process as SIGKILL does: its peers see their connections close. */
@@ -136,9 +139,9 @@ public final class SimulatedProcess implements Platform, Clock {
         selectThreads(namePrefix).forEach(thread -> thread.throttleSteps(stepDurationNs));
     }
 
-    /** Shortens the tasks of the worker pools whose names start with {@code namePrefix}. */
-    public void divideTaskDurations(String namePrefix, int divisor) {
-        selectThreads(namePrefix).forEach(pool -> ((SimulatedWorkerPool) pool).divideTaskDuration(divisor));
+    /** Shortens the tasks of the worker pools that start later with {@code poolName}. */
+    public void divideTaskDurations(String poolName, int divisor) {
+        durationDivisors.put(poolName, divisor);
     }
 
     public List<SimulatedThread> getThreads() {

@@ -7,17 +7,13 @@ import java.util.concurrent.Executor;
 /** Starts tasks in submission order. A task takes effect at its end, so tasks of several threads overtake each other. */
 final class SimulatedWorkerPool extends SimulatedThread implements Executor {
     private final int threadCount;
+    private final long typicalTaskNs;
     private final List<Runnable> tasks = new ArrayList<>();
-    private long typicalTaskNs;
 
-    SimulatedWorkerPool(SimulatedProcess process, String name, int threadCount) {
+    SimulatedWorkerPool(SimulatedProcess process, String name, int threadCount, int durationDivisor) {
         super(process, name);
         this.threadCount = threadCount;
-        typicalTaskNs = 20_000L << scheduler.getRandom().nextInt(7);
-    }
-
-    void divideTaskDuration(int divisor) {
-        typicalTaskNs /= divisor;
+        typicalTaskNs = (20_000L << scheduler.getRandom().nextInt(7)) / durationDivisor;
     }
 
     @Override
