@@ -31,6 +31,10 @@ Shard servers and the rules are unchanged: they give the role nothing. The repli
 Two traps were found by reading. A page of the stream must end at the position of its request: it could otherwise pass the first fill of an account that is newer than the bitmap,
 and that fill would never be delivered. And a gateway may log a lookup of accounts, so the new selection by attributes has the type of a row read, which a gateway may not log.
 
+The independent check found a third: the replica tested the permission at its own position, and the shard servers answered at a later one. So 37 of 36,123 answers had
+a fill from after the account's move to another desk. The replica now also tests it once it has applied the answer's position. Repeating the read until no account
+has changed would starve it in a cluster that opens accounts all day. An account that leaves and returns during one read can still show a position from in between; its change stream shows those too.
+
 **Not built.** Reads by desk or
 instrument, fills and the stream's reference data each need a filter of their own; a transfer's record, for example, names both accounts. Each streamed change costs a lookup of its
 account on a shared scan thread, which was not measured.

@@ -31,6 +31,7 @@ import io.ruthven.protocol.wire.Query;
 import io.ruthven.protocol.wire.ReadBarrier;
 import io.ruthven.protocol.wire.ReadKey;
 import io.ruthven.protocol.wire.Request;
+import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Response;
 import io.ruthven.protocol.wire.Watermark;
 import java.io.IOException;
@@ -43,12 +44,14 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -147,6 +150,41 @@ class AccountReaderTest {
                 .hasLineCount(2)
                 .contains("\"42\"")
                 .doesNotContain("777");
+    }
+
+    /** The account leaves the desk for good, and gets fills at once, while reads of it are in flight. */
+    @Test
+    void shardedReadHasNoFillFromAfterItsAccountLeftTheCondition() throws Exception {
+        loadBook(3);
+        JsonNode issued =
+                cluster.runJson("credential", "issue", "moving", "--role=account_reader", "--where=desk=moving");
+        token = Files.readString(Path.of(issued.get("secret_file").asString())).strip();
+        while (sendRequest("/v1/marks").statusCode() == 401) {
+            Thread.sleep(20);
+        }
+        try (RuthvenClient limited =
+                RuthvenClient.connect(Path.of(issued.get("config").asString()))) {
+            for (int accountId = 100; accountId < 140; accountId++) {
+                applyCommand(new PutAccount(new Account(accountId, "moving-" + accountId, "moving")));
+                limited.readPositions(accountId).exceptionally(error -> null).join(); // Caches the permitted accounts.
+                var reads = new ArrayList<CompletableFuture<Integer>>();
+                for (int index = 0; index < 8; index++) {
+                    reads.add(limited.readPositions(accountId).handle((rows, error) -> {
+                        if (error != null) {
+                            assertThat(RequestFailedException.fromCause(error).getCode())
+                                    .isEqualTo(ErrorCode.NOT_FOUND);
+                        }
+                        return error == null ? rows.value().size() : 0;
+                    }));
+                }
+                var unused =
+                        administrator.submit(new PutAccount(new Account(accountId, "moving-" + accountId, "other")));
+                applyCommand(createFill("moved-" + accountId, accountId, 1));
+
+                assertThat(reads)
+                        .allSatisfy(rowCount -> assertThat(rowCount.join()).isZero());
+            }
+        }
     }
 
     private void checkHttp(long position) throws Exception {

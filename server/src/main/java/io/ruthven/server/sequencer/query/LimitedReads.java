@@ -6,6 +6,7 @@ import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.slice.SliceMap;
 import io.ruthven.protocol.wire.ErrorCode;
 import io.ruthven.protocol.wire.Query;
+import io.ruthven.protocol.wire.ReadBarrier;
 import io.ruthven.protocol.wire.RequestFailedException;
 import io.ruthven.protocol.wire.Responder;
 import io.ruthven.protocol.wire.Response;
@@ -13,16 +14,19 @@ import io.ruthven.protocol.wire.Watermark;
 import io.ruthven.server.history.HistoryService;
 import io.ruthven.server.security.AccountCondition;
 import io.ruthven.server.sequencer.apply.Applier;
+import io.ruthven.server.sequencer.apply.ReadBarriers;
 import io.ruthven.state.StateMachine;
 import io.ruthven.state.catalog.ReferenceCatalog;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Answers a principal that may see only some accounts. For it, every other account is undefined. */
-public record LimitedReads(Applier applier, HistoryService history, RowScanner scanner, LimitedRelay relay) {
+public record LimitedReads(
+        Applier applier, ReadBarriers barriers, HistoryService history, RowScanner scanner, LimitedRelay relay) {
     /** Returns whether {@link #tryAnswer} removes all other accounts from the answer to {@code query}. */
     public static boolean canLimit(Query query) {
         return query instanceof Query.Positions
@@ -85,15 +89,24 @@ public record LimitedReads(Applier applier, HistoryService history, RowScanner s
                     .thenAcceptAsync(
                             isPermitted -> sendChanges(changes, isPermitted, state, channel), relay.getSequencerLoop());
         } else if (query instanceof Query.Positions positions) {
+            Response undefined = ReferenceQueries.createUndefinedAccount(positions.accountId());
             answered = loader.get()
                     .thenCompose(isPermitted -> isPermitted.test(positions.accountId())
-                            ? relay.runQuery(query, applied)
-                            : CompletableFuture.completedFuture(
-                                    ReferenceQueries.createUndefinedAccount(positions.accountId())))
+                            ? relayQuery(
+                                    query,
+                                    condition,
+                                    applied,
+                                    (answer, isStillPermitted) ->
+                                            isStillPermitted.test(positions.accountId()) ? answer : undefined)
+                            : CompletableFuture.completedFuture(undefined))
                     .thenAccept(channel.responder()::respond);
         } else if (query instanceof Query.Lookup) {
             answered = loader.get()
-                    .thenCombine(relay.runQuery(query, applied), (isPermitted, all) -> filterAccounts(all, isPermitted))
+                    .thenCompose(isPermitted -> relayQuery(
+                            query,
+                            condition,
+                            applied,
+                            (all, isStillPermitted) -> filterAccounts(all, isPermitted.and(isStillPermitted))))
                     .thenAccept(channel.responder()::respond);
         } else {
             answered = relay.listAccounts(condition, reference, applied)
@@ -105,6 +118,35 @@ public record LimitedReads(Applier applier, HistoryService history, RowScanner s
             channel.responder().respond(RequestFailedException.fromCause(error).toFailure());
             return null;
         });
+    }
+
+    /**
+     * Shard servers answer at a later position than {@code applied}, by which an account may have left {@code condition}.
+     * So {@code filter} gets the accounts that satisfy it at or after the answer's position.
+     */
+    private CompletableFuture<Response> relayQuery(
+            Query query,
+            AccountCondition condition,
+            Watermark applied,
+            BiFunction<Response, IntPredicate, Response> filter) {
+        return relay.runQuery(query, applied)
+                .thenComposeAsync(
+                        answer -> loadPermittedIdsAfter(answer.watermark(), condition)
+                                .thenApply(isPermitted -> filter.apply(answer, isPermitted)),
+                        relay.getSequencerLoop());
+    }
+
+    private CompletableFuture<IntPredicate> loadPermittedIdsAfter(Watermark minimum, AccountCondition condition) {
+        CompletableFuture<Watermark> reached = new CompletableFuture<>();
+        CompletableFuture<IntPredicate> ids = reached.thenCompose(
+                applied -> relay.loadPermittedIds(condition, applier.getState().getReferenceData(), applied));
+        barriers.runAfter(
+                new ReadBarrier(minimum, false),
+                ErrorCode.UNAVAILABLE,
+                () -> reached.complete(applier.getWatermark()),
+                failure ->
+                        reached.completeExceptionally(new RequestFailedException(failure.code(), failure.message())));
+        return ids;
     }
 
     /** The page ends at the position of the request, because {@code isPermitted} may lack the accounts of later ones. */

@@ -96,7 +96,7 @@ public final class LimitedRelay {
                 .thenApply(watermark -> new AccountList(watermark, accounts));
     }
 
-    CompletableFuture<Response> runQuery(Query query, Watermark applied) {
+    CompletableFuture<Response.Answer> runQuery(Query query, Watermark applied) {
         return startCall(applied, reads -> reads.runQuery(query))
                 .thenApply(answer -> new Response.Answer(answer.watermark(), true, answer.bytes()));
     }

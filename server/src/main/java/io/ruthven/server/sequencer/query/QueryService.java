@@ -85,7 +85,7 @@ public final class QueryService {
             HistoryService history,
             RowScanner scanner,
             LimitedRelay relay) {
-        limitedReads = new LimitedReads(applier, history, scanner, relay);
+        limitedReads = new LimitedReads(applier, barriers, history, scanner, relay);
         this.scanner = scanner;
         this.applier = applier;
         this.barriers = barriers;
