@@ -1,5 +1,7 @@
 # The remaining targets on separate machines
 
+With the workers on 32 machines, the slowest download of 500 million rows took 0.71 s and the slowest risk report 2.4 s. Snapshots and acknowledgements miss their targets, because the leader has little headroom.
+
 ## Questions
 
 Each needs links and disks of its own, so one machine cannot answer it.
@@ -7,7 +9,7 @@ Each needs links and disks of its own, so one machine cannot answer it.
 1. Does a quarter of the clearing size on a quarter of the servers and workers take as long as the whole? What do adding, draining, slowing and
    killing a shard server cost the downloads and the fills? Three voters, six shard servers, a spare one and six workers' machines.
 2. Does each step of a trading day grow no faster than its data? The ten machines of [trading-day](trading-day.md), with a quarter of its rows.
-3. On the same ten, unsharded: overload, amendments, bursts, and snapshots at the brief's size.
+3. On the same ten, unsharded: overload, amendments, bursts, and snapshots at 2 million rows.
 4. At full size: do the figures repeat, how do downloads compare with raw streams on the *same* machines, and what causes their tail?
 
 All machines are virtual, with 8 cores and TLS, and the voters had the fastest by a probe of 4 s. Every run was verified. Times are ms. The first two sections are of commit d97dabb6.
@@ -44,7 +46,7 @@ The p99 rose in the last two phases, with no longer gap; we did not find whether
 In two runs the overload gave *more* than the closed-loop maximum before it. The likely cause is that a backlog fills the frames. In the 5 s after an overload from 1,000 gateways, the p50 at 250,000/s was still 81 to 98;
 with 30 gateways it was 4. We did not find what outlasts the backlog.
 
-| The brief's size, one generator | Runs | Target |
+| The main job's size, one generator | Runs | Target |
 | --- | --- | --- |
 | Snapshot: median; slowest of 20 | 12; 39, and 10; 14, and 8.6; 12 | 15, met in two |
 | A live book's cut | 31; 49, and 27; 30, and 25; 36 | 25, missed |
@@ -81,3 +83,44 @@ After the first run, each workers' machine fetched its slices of a cut that had 
 
 5. The slowest workers' machine decides downloads and risk. Do the 60 machines that the targets allow, 33 of them for workers, meet them? What does a dead shard server cost there?
 6. How long does the migration of 100 million rows take under load, and what do the fills notice? Three voters, six shard servers and a generator.
+
+## Full size, 59 machines
+
+Commit e74f0eb1. A run allows 32 processes, which I learned from a first attempt with 33 that failed after its load. Each has four workers, so there are 128, with two slices each.
+Three runs on the same machines; in the second, a shard server was killed after ten cuts.
+
+| Phase; half / 90% / last, median of the cuts | Downloads, 20 cuts | Downloads, 21 cuts | Live books with risk, 9 reports |
+| --- | --- | --- | --- |
+| Fills/s; the burst | 999,600; 1.6 million | 997,400; 1.8 million | 999,600; 1.5 million |
+| Marker received | 24 / 39 / 46 | 15 / 44 / 54 | 27 / 51 / 59 |
+| Snapshot verified | | | 61 / 72 / 92; **slowest 304** |
+| Rendered | 155 / 183 / 205 | 151 / 202 / 265 | 126 / 160 / 168 |
+| Reports logged | 194 / 228 / 264 | 214 / 273 / 351 | 207 / 246 / 270 |
+| **Cut verified** | 373 / 461 / 553; **slowest 713** | 403 / 477 / 571; **slowest 689** | 260 / 271 / 583; **slowest 1,084** |
+| Raw streams of 156 MB per machine, 8 rounds | 421 / - / 624; slowest 947 | | |
+| Every account's risk | | | 1,439 / 1,804 / 2,256 |
+| **The firm's value at risk** | | | 2,260; **slowest 2,404** |
+| The accounts written as CSV | | | 1,761 / 2,180 / 2,600 |
+| Ack p50; p99, by generator | 31 to 73; 344 to 483 | 57 to 120; 328 to 627, one 2,589 | 47 to 109; 315 to 549 |
+
+| Median machine of the first run, until 90% had finished | User cores | Kernel | Idle | Stolen (highest) | MB/s |
+| --- | --- | --- | --- | --- | --- |
+| Voter | 3.1 | 1.9 | 2.7 | 0.1 (0.1) | 125 to disk |
+| Shard server | 2.2 | 1.4 | 4.2 | 0.2 (0.7) | 448 sent |
+| Workers | 1.8 | 1.8 | 4.1 | 0.2 (1.4) | 341 received |
+
+- **A download is at its limit.** It ends before the raw streams do, although it starts 155 ms later; those are Python's, and have no window. No machine is short of CPU: they wait for the network.
+- **The gain over 52 machines is not all the layout's.** A machine has 22% fewer bytes, which explains the median worker's 482 to 373. The tail shrank more, because the worst host stole 1.4 cores instead of 2.9.
+- **A dead shard server costs 1.08 times**: medians of 539 before the kill and 581 after it, and slowest cuts of 630 and 689.
+- **Risk is bound by the workers' CPUs**, 6.9 of 8 cores. The books' cuts ran beside it at low priority, so the last one took 583 while 90% had theirs after 271. Without risk, or
+  on 25 machines with it, their slowest took 435 and 376.
+- **The slowest snapshot waited for the leader**: its marker reached the shard servers after 88 to 278 ms. Five of the nine took under 100.
+- **Acknowledgements are the largest miss**: a p99 of 170 to 630 against 8 to 12 at 2 million rows and 250,000/s. It is 50 at 360,000/s from the same 1,000 gateways, so most of it is the queue of a leader at 80 to 90% of
+  its capacity. [sequencer-cpu](sequencer-cpu.md) has the designs that were tried, and where that time goes. The p99 after a cut request was no higher than that of the whole run; there was no control without cuts.
+
+## A migration of 100 million rows
+
+Commit e74f0eb1, 250,000 fills/s, voters with heaps of 20 GB, six shard servers. The run was verified. `shard migrate start` took 90 s and `finish` 1 s.
+
+**Fills stopped for 40 s before `finish`, and three times for 8 s after it.** The voters' disks of 24 GB were 97% full at the end, 12.5 GB of that with ten checkpoints, and fills resumed when the drop made the
+reserve smaller. So the cause was probably `disk_full`, but no voter logged it; they do now. The run also showed that voters kept the memory of the dropped rows, which is fixed.
