@@ -29,6 +29,7 @@ Start with [consensus-core](design/consensus-core.md), [apply-pipeline](design/a
 | [name-lookups](design/name-lookups.md) | Each host name resolves on its own thread, so a dead peer blocks no handshake |
 | [restart](design/restart.md) | A voter votes once its JOIN is committed, before it has replayed |
 | [restart-time](design/restart-time.md) | Checkpoints come every 2 million commands, to shorten the replay |
+| [recovery-time](design/recovery-time.md) | Full progress after a restart takes 15 to 40 s, because a cold JVM replays slowly |
 
 ## Voters, learners and sites
 

@@ -158,6 +158,7 @@ Each entry has a bug's symptom, its cause, its fix and its test. A later entry m
 | [slice-map-before-genesis](slice-map-before-genesis.md) | The slice map is unavailable before the first Genesis |
 | [slower-copy-skips-its-checkpoint](slower-copy-skips-its-checkpoint.md) | A server downloads no file that its copy is computing |
 | [stale-join-requests](stale-join-requests.md) | No feed waits at a join request from before the catch-up started |
+| [power-loss-with-shard-servers](power-loss-with-shard-servers.md) | Power losses on real processes lost nothing |
 | [oversized-history-record](oversized-history-record.md) | A command that exceeds a history record is rejected, and clients divide lookups |
 | [waits-for-rows](waits-for-rows.md) | A waiting batch is divided before its first command that reads |
 | [open-findings-of-sharded-clusters](open-findings-of-sharded-clusters.md) | The causes and outcomes of four findings |
@@ -309,4 +310,5 @@ Each entry has a bug's symptom, its cause, its fix and its test. A later entry m
 | [review-of-changed-checks](review-of-changed-checks.md) | Each check that changed with the sharded tools was reviewed for strictness |
 | [probed-port-is-taken](probed-port-is-taken.md) | `PortReservation` holds the bound socket |
 | [socket-test-race](socket-test-race.md) | Each end of the connection has its own queue |
+| [fault-tests-on-two-cores](fault-tests-on-two-cores.md) | Two tests lacked CPU time; neither had a wrong answer |
 | [simulated-render-time](simulated-render-time.md) | The simulator's cost of a render task scales with the slice count |
