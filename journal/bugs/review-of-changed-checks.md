@@ -52,3 +52,31 @@ effect when `kill` returned. Both now wait for the condition.
 | An upload whose response is late is visible without its metadata | 25,690 uploads from 12 threads on 2 cores | 39 got no response for 20 s, and 4 got HTTP 500. Each of the 39 was stored with its checksum, and the retry recognized it |
 
 No trial gave the conflict. [Late S3 requests](late-s3-requests.md) has the cause of the stalls, and a reproduction of the message.
+
+## The checks that changed with the migration
+
+Another model reader that wrote none of the changes read those from d97dabb6 to the release. Three were weaker, and are restored.
+
+| Change | Verdict |
+| --- | --- |
+| `StagedPlanTest` checks the recorded accounts instead of a retirement's allocations | **Weaker, restored.** Nothing tested the fix of the known issue any more. The count had flaked because it included the row threads' work, which the test now leaves queued. It is 1 MB for 20,000 holders and for 100,000, and the same with `-Xint`: 10 bytes per holder against the old limit of 100. With the persistent set put back it is 705, and the test fails |
+| `ReferenceModel` takes `action_too_large` from the log | **Weaker, restored.** A leader that rejected every plan for that reason would have been believed. `LogChecker` now refuses the result unless a test has limited a heap, which no seed does |
+| `docs/guarantees.md` on the replay | **Restored.** The default interval is that of 0.3.0 again, but the text had lost its total, and "at most 8 million apart" omitted two delays: the previous write and a staged plan. The worst case is 32 million. 0.3.0 promised 8, which was untrue during a write: its code could replay 16 |
+| Two heap scenarios expect `rejected` with `action_too_large` instead of `unknown` | Stricter. One was an expected failure, and both still require that the action applies once there is memory |
+| `CheckpointScheduleTest` sets `checkpoint_growth_limit` to 8 | As strict. The old cases keep their numbers, and new ones bound the default by the 8 million of 0.3.0 |
+| `LearnerCommandTest` accepts a history token one position after the backup | The test was wrong: the one voter's checksum report follows the checkpoint. No other command can, and the token must now also pass a read |
+| Tests of `eod`, the fault check and the soak test define their sources or name them as finished | As strict. No assertion changed, except that one test expects a second warning. The tests that keep a date open define their sources too, so they do not pass merely because none is defined. The expected failure is now a test |
+| `ShardedFixture` reads the history through `PartCursor` | As strict. That is what a shard server receives, and the rows are still compared after each command |
+| `TopologyComparison` compares no slices and no digests before a migration starts | As strict. A cluster that starts sharded has them from its first command |
+| The simulator accepts a cut of one slice, a stopped shard server after `abandon`, and deferrals after an attempt at the drop | Only in migrations. All other seeds are checked as before |
+| Half of the seeds that delete history damage two servers instead of one domain, and `DOMAIN_LOSS` erases only those | As strict. Both cases are promised, and each kind of fault is required in both |
+| Simulated render tasks are shorter above 64 slices | Accepted; see [simulated render time](simulated-render-time.md). The limit of 500 ms is unchanged and still detects a timeout. Those seeds no longer have a render of half a second |
+| `ChainModel` and `ReferenceModel` are split | Moves only: every line that did not move is a declaration or a qualified name |
+| `S3JobsTest` has a timeout of 10 minutes, and its proxy stops at `Content-Length` | As strict. No assertion there was about time, and two new tests deliver late requests deliberately |
+| `bin/check-faults --max-recovery` | Stricter. The other limits are unchanged |
+| `bin/check-upgrade` | Stricter. It runs longer, compares one more cut, and still refuses any logged error, except the exit after `abandon`, whose text it requires. It deletes the backups between two upgrades, which it never restored |
+| `.ci/run` | Stricter: it also runs the examples of `docs/bookings.md` |
+| Fixtures of the releases | Unchanged |
+
+The new tests have no fixed sleep, no assertion on elapsed time, and bind no fixed port. `ReportPipelineTest` lists a live directory, but reads only names, and its booker is blocked until all four files exist.
+The ports of added shard servers are reserved like those of a new cluster, and a shard server reloads the credentials at each handshake.

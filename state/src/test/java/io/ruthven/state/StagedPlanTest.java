@@ -5,6 +5,7 @@ import static io.ruthven.state.Commands.createBackOfficeId;
 import static io.ruthven.state.Commands.createId;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.ruthven.protocol.ByteWriter;
 import io.ruthven.protocol.command.Account;
 import io.ruthven.protocol.command.BackOfficeBooking;
@@ -22,7 +23,10 @@ import io.ruthven.protocol.history.HistoryEntry;
 import io.ruthven.rows.position.PositionSnapshot;
 import io.ruthven.state.booking.staging.PlanFactory;
 import io.ruthven.state.booking.staging.StagedPlan;
+import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -142,6 +146,27 @@ class StagedPlanTest {
                         .filter(state.machine.getReferenceData()::hasRetiredRows)
                         .toArray())
                 .isEqualTo(flatIds);
+    }
+
+    /** The allocations stand for the time of the sequencer. The row threads' work, which is linear, stays queued. */
+    @Test
+    void retirementOfFlatRowsCommitsInConstantTime() {
+        int holderCount = 100_000;
+        addHolders(holderCount, 3);
+        IntStream.rangeClosed(1, holderCount).forEach(id -> state.requireApplied(createFill(id, "flat", -3)));
+        state.closeDatesBefore(1);
+        Retirement retirement = new Retirement(createBackOfficeId(1, "retire"), STOCK, false, "flat");
+        state.requireApplied(commitPlan(retirement));
+        List<Runnable> rowTasks = new ArrayList<>();
+        state.rowWorkers = rowTasks::add;
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+        state.requireApplied(retirement);
+
+        long bytesPerHolder = (threads.getCurrentThreadAllocatedBytes() - startBytes) / holderCount;
+        assertThat(bytesPerHolder).isLessThan(100);
+        assertThat(rowTasks).isNotEmpty();
     }
 
     private void addHolders(int holderCount, int quantity) {

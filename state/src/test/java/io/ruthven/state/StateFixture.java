@@ -56,6 +56,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.LongFunction;
@@ -76,12 +77,16 @@ final class StateFixture implements StateListener {
     final List<CutRoot> confirmedRoots = new ArrayList<>();
     StateMachine machine;
 
+    /** Runs the row threads' work of the first {@link #machine}. */
+    Executor rowWorkers = Runnable::run;
+
     StateFixture() {
         this(StateMachine.VERSION);
     }
 
     StateFixture(int version, Command... initialCommands) {
-        machine = new StateMachine(history, new PositionStore(PositionSettings.createSmall(2), Runnable::run), 2);
+        PositionStore positions = new PositionStore(PositionSettings.createSmall(2), task -> rowWorkers.execute(task));
+        machine = new StateMachine(history, positions, 2);
         machine.setListener(this);
         machine.beginEntry(1, START_MICROS + 1_000_000);
         requireApplied(new Genesis(new UUID(1, 2), 42, version));

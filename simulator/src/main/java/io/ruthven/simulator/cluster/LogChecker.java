@@ -8,6 +8,7 @@ import io.ruthven.consensus.RaftStatus;
 import io.ruthven.protocol.ByteReader;
 import io.ruthven.protocol.command.Command;
 import io.ruthven.protocol.command.CommitAction;
+import io.ruthven.protocol.command.Reason;
 import io.ruthven.protocol.command.RowValues;
 import io.ruthven.protocol.command.StageChanges;
 import io.ruthven.protocol.command.WatchRows;
@@ -40,12 +41,18 @@ final class LogChecker {
     private final Trace trace;
     private final List<Commit> commits = new ArrayList<>();
     private final Map<Long, UUID> leadersByTerm = new HashMap<>();
+    private boolean isHeapLimited;
 
     LogChecker(ReferenceModel model, Trace trace, VoterRoster roster) {
         this.roster = roster;
         durability = new DurabilityChecker(roster);
         this.model = model;
         this.trace = trace;
+    }
+
+    /** Accepts {@code action_too_large} from now on. The model takes that result from the log, and cannot check it. */
+    void recordHeapLimit() {
+        isHeapLimited = true;
     }
 
     void checkStatus(RaftStatus status) {
@@ -131,7 +138,10 @@ final class LogChecker {
                 trace.countEvent(ShardCounter.WATCH_LOADED);
             } else if (command instanceof StageChanges) {
                 trace.countEvent(Counter.STAGED_PART_LOGGED);
-            } else if (command instanceof CommitAction) {
+            } else if (command instanceof CommitAction commit) {
+                if (commit.result().reason() == Reason.ACTION_TOO_LARGE && !isHeapLimited) {
+                    throw new AssertionError("a leader without a heap limit logged " + commit);
+                }
                 trace.countEvent(
                         model.isSharded() ? ShardCounter.STAGED_PLAN_COMMITTED : Counter.STAGED_PLAN_COMMITTED);
             } else if (command instanceof WatchRows watch

@@ -189,6 +189,7 @@ public final class SimulatedReplica {
     /** Limits the growth of the rows in the running process. */
     public void setHeapBudget(HeapBudget budget) {
         if (replica != null) {
+            cluster.getLogChecker().recordHeapLimit();
             replica.setHeapBudget(budget);
         }
     }
