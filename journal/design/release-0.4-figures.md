@@ -4,6 +4,34 @@ Every run behind the one-machine figures of [performance.md](../../docs/performa
 virtual machine of 32 cores (AMD EPYC, 128 GB, ext4), with default settings and a new seed per run; sections had different machines. Times are ms. "Steal" is the
 CPU-seconds that the host took during a whole run. Every completed run was verified, sustained 250,000 fills/s and had no election.
 
+## The main job beside 0.3.0
+
+`ruthven bench` for 60 s, with `--cut-interval 0` as the control. "This" is commit 9f48d73a, and 0.3.0 is 4d49d120.
+
+| System | Round | Ack p50 | p99 | p99.9 | Max | Cut: median | Slowest | p99 after a request | Leader's cores | Idle | Steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| This | 1 | 0.83 | 1.66 | 3.6 | 12.0 | 18.3 | 30.6 | 1.70 | 4.59 | 0.16 | 5 |
+| This | 2 | 0.70 | 1.34 | 2.7 | 10.1 | 17.5 | 26.0 | 1.38 | 4.57 | 0.05 | 0 |
+| This | 3 | 0.64 | 1.29 | 3.6 | 15.2 | 18.2 | 28.0 | 1.28 | 4.61 | 0.05 | 0 |
+| 0.3.0 | 1 | 0.82 | 1.57 | 3.2 | 10.4 | 20.5 | 24.5 | 1.61 | 4.56 | 0.05 | 8 |
+| 0.3.0 | 2 | 0.67 | 1.31 | 2.4 | 8.9 | 16.9 | 26.3 | 1.30 | 4.55 | 0.04 | 1 |
+| 0.3.0 | 3 | 0.66 | 1.32 | 2.6 | 9.9 | 17.4 | 26.1 | 1.33 | 4.56 | 0.05 | 0 |
+| This, no cuts | 1 | 0.75 | 1.47 | 3.9 | 24.2 | | | | 4.59 | 0.05 | 4 |
+| This, no cuts | 2 | 0.72 | 1.43 | 4.0 | 31.7 | | | | 4.57 | 0.06 | 0 |
+| This, no cuts | 3 | 0.64 | 1.30 | 3.2 | 15.4 | | | | 4.57 | 0.05 | 0 |
+
+The medians of p50, p99 and both cut times are within 1.1 times those of 0.3.0. The p99.9 and the maximum are higher in every round, and higher still without cuts; the cause is not known.
+
+One run each on that machine, with `--shards 6 --workers 4` and 10 rows per account, gave further points of the chart. No snapshot fell back to a download.
+
+| Rows | Cuts apart | Delivery | Cut: median / slowest | Snapshot | Ack p50 / p99 / p99.9 | p99 after a request | Steal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 20 million | 1 s | Download | 96 / 148 | | 0.92 / 4.5 / 9.1 | 4.4 | 3 |
+| 20 million | 1 s | Live books | 88 / 128 | 32 / 72 | 0.84 / 3.6 / 17 | 3.7 | 1 |
+| 100 million | 3 s | Live books | 298 / 402 | 34 / 56 | 0.79 / 3.1 / 8.2 | 4.4 | 0 |
+
+A snapshot's time does not grow with the rows. On shard servers it is five times the unsharded one, with the books' own renders on the same cores.
+
 ## 100 million rows, beside the sharded baseline and Flink
 
 `benchmarks/sharding/measure.py --shards 6 --workers 4 --rows 100000000 --accounts 10000000`: 20 downloads, 3 s apart. "This" is commit d97dabb6, and
