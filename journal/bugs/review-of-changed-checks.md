@@ -64,7 +64,7 @@ Another model reader that wrote none of the changes read those from d97dabb6 to 
 | `docs/guarantees.md` on the replay | **Restored.** The default interval is that of 0.3.0 again, but the text had lost its total, and "at most 8 million apart" omitted two delays: the previous write and a staged plan. The worst case is 32 million. 0.3.0 promised 8, which was untrue during a write: its code could replay 16 |
 | Two heap scenarios expect `rejected` with `action_too_large` instead of `unknown` | Stricter. One was an expected failure, and both still require that the action applies once there is memory |
 | `CheckpointScheduleTest` sets `checkpoint_growth_limit` to 8 | As strict. The old cases keep their numbers, and new ones bound the default by the 8 million of 0.3.0 |
-| `LearnerCommandTest` accepts a history token one position after the backup | The test was wrong: the one voter's checksum report follows the checkpoint. No other command can, and the token must now also pass a read |
+| `LearnerCommandTest` accepts a history token one position after the backup | The old test was wrong: the voter's checksum report follows the checkpoint. **The new bound had a race too**, which reading missed: 1 of 8 runs saw two more positions, and a voter repeats its report until it commits. The token must now name the backup's cluster, pass a later read, and lie between the positions of the two |
 | Tests of `eod`, the fault check and the soak test define their sources or name them as finished | As strict. No assertion changed, except that one test expects a second warning. The tests that keep a date open define their sources too, so they do not pass merely because none is defined. The expected failure is now a test |
 | `ShardedFixture` reads the history through `PartCursor` | As strict. That is what a shard server receives, and the rows are still compared after each command |
 | `TopologyComparison` compares no slices and no digests before a migration starts | As strict. A cluster that starts sharded has them from its first command |

@@ -91,12 +91,14 @@ class LearnerCommandTest {
 
             JsonNode backup = fixture.runJson(arguments);
 
-            // The voters log their checksum reports after the checkpoint, and the backup's queries may see them.
-            long backupPosition = backup.get("position").asLong();
+            // The backup's queries may see checksum reports after its checkpoint. A voter repeats one until it commits.
             HistoryToken token = HistoryToken.parse(Files.readString(file));
-            assertThat(token.position()).isBetween(backupPosition, backupPosition + SETTINGS.replicaCount());
-            fixture.runCommand("positions", "--account", "alpha", "--history-file", file)
-                    .assertExitStatus(0);
+            JsonNode laterRead = fixture.runJson("positions", "--account", "alpha", "--history-file", file);
+            assertThat(token.position())
+                    .isBetween(
+                            backup.get("position").asLong(),
+                            laterRead.get("position").asLong());
+            assertThat(token.clusterId()).hasToString(backup.get("cluster_id").asString());
         }
     }
 
