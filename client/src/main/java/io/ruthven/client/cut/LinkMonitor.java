@@ -67,6 +67,10 @@ final class LinkMonitor {
         return byteCount >= MIN_MEASURED_BYTES && tickNs - startNs <= byteCount * FAST_NS_PER_BYTE;
     }
 
+    boolean isFast() {
+        return isFast;
+    }
+
     boolean isSlow() {
         return !isFast && hasPartialBytes && tickNs - lastBytesNs < SILENCE_TIMEOUT_NS;
     }

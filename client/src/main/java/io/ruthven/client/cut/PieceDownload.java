@@ -39,6 +39,9 @@ final class PieceDownload implements Download {
     /** A request is repeated when it is older than this plus twice the latency of the idle server. */
     private static final long MIN_HEDGE_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    /** At 50 KB/s, the first 4 KB of a part take 80 ms, and until then the link looks like a stalled server. */
+    private static final long FIRST_BYTES_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(170);
+
     private static final long MAX_ROUND_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
     private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -182,7 +185,7 @@ final class PieceDownload implements Download {
         setRoundTimeout(nowNs, 2 * roundTimeoutNs);
         plan.rootSources.startRound(serverId -> true);
         requestRoot();
-        if (hashes != null) {
+        if (hashes != null && (linkMonitor.isFast() || nowNs - rootNs >= FIRST_BYTES_TIMEOUT_NS)) {
             for (ServerLink link : links.values()) {
                 List.copyOf(link.getOpenRequests()).forEach(link::closeRequest);
             }

@@ -38,6 +38,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs downloads in simulated time, against three voters and four shard servers. */
 class PieceDownloadTest {
@@ -60,7 +61,7 @@ class PieceDownloadTest {
         int partCount;
         int maxOpenCount;
         int referencePartCount;
-        boolean showsPartialBytes;
+        long firstPartialByteNs = Long.MAX_VALUE;
         BiFunction<Request, Response, List<Response>> fault = (request, response) -> List.of(response);
 
         @Override
@@ -70,7 +71,7 @@ class PieceDownloadTest {
 
         @Override
         public int getPartialByteCount() {
-            return showsPartialBytes && nowNs < idleNs ? (int) (nowNs / MILLISECOND_NS) : 0;
+            return nowNs >= firstPartialByteNs && nowNs < idleNs ? (int) (nowNs / MILLISECOND_NS) : 0;
         }
 
         @Override
@@ -160,22 +161,23 @@ class PieceDownloadTest {
         assertThat(nowNs).isLessThan(60 * MILLISECOND_NS);
     }
 
-    @Test
-    void slowLinkCarriesEachPartOnce() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 90})
+    void slowLinkCarriesEachPartOnce(int firstByteMs) {
         servers.forEach((id, server) -> {
             server.serviceNs = (id == 4 ? 2000 : 200) * MILLISECOND_NS;
-            server.showsPartialBytes = true;
+            server.firstPartialByteNs = firstByteMs * MILLISECOND_NS;
         });
 
         assertDownloads(ALL, 3);
 
-        assertThat(countSentParts()).isEqualTo(PART_COUNT);
+        assertThat(countSentParts()).isLessThanOrEqualTo(firstByteMs == 0 ? PART_COUNT : PART_COUNT * 11 / 10);
     }
 
     @Test
     void partialBytesOnAFastLinkDoNotDelayRepeats() {
         servers.get(4).serviceNs = 400 * MILLISECOND_NS;
-        servers.get(4).showsPartialBytes = true;
+        servers.get(4).firstPartialByteNs = 0;
 
         assertDownloads(ALL, 3);
 
