@@ -24,3 +24,7 @@ repeated overdue requests. With the same condition on repeats it transfers 1,776
 
 A cut of many slices may have no part of 64 KiB, so one incomplete frame would have stopped all repeats for a second on a fast link. The link therefore also
 counts as fast once all parts together have arrived at 2.5 MB/s.
+
+That fix passed once, and a later run still transferred twice the file at 50 KB/s. The first bytes take 80 ms there, and a round after 60 ms requested every part again.
+Until the link is known to be fast, a round now keeps the open requests for 170 ms after the root; idle servers still repeat overdue ones. In `PieceDownloadTest`, a cut of 55 parts
+then takes 57 requests instead of 92. The case passed three times.
