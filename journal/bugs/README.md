@@ -163,6 +163,7 @@ Each entry has a bug's symptom, its cause, its fix and its test. A later entry m
 | [waits-for-rows](waits-for-rows.md) | A waiting batch is divided before its first command that reads |
 | [open-findings-of-sharded-clusters](open-findings-of-sharded-clusters.md) | The causes and outcomes of four findings |
 | [independent-check-of-sharded-tools](independent-check-of-sharded-tools.md) | No loss or wrong answer; findings on very large actions and two messages |
+| [independent-check-of-0.4.0](independent-check-of-0.4.0.md) | No loss or wrong row, also at 1 million fills/s and across migrations; three bugs fixed, two slow recoveries open |
 
 ## Storage, backup and restore
 
