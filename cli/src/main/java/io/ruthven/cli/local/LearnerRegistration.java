@@ -68,8 +68,7 @@ public final class LearnerRegistration {
                         configFile + ": replica " + server.id() + " was a voter; its ID is never used again");
             }
             // The configuration is written last, so an interrupted call leaves only a credential, which is replaced.
-            revokeCredentials(store, server.id());
-            store.issueCredential(principal, certificateFile);
+            store.reissueCredential(principal, certificateFile);
             replaceText(configFile, appendLines(configFile, lines));
             return store.getSecretFile(principal.name());
         }

@@ -93,11 +93,15 @@ public final class ShardRegistration {
                                 .map(shard -> shard.formatText() + "\n")
                                 .collect(Collectors.joining()) + "slices=" + topology.sliceCount());
         try (CredentialStore store = new CredentialStore(configFile, parseProperties(text))) {
+            // An invalid certificate is refused before any other is registered.
+            for (int index = 0; index < certificateFiles.size(); index++) {
+                store.readCertificate(
+                        Principal.ofShard(topology.shards().get(index).getId()), certificateFiles.get(index));
+            }
             // The configuration is written last, so an interrupted call leaves only credentials, which are replaced.
             for (int index = 0; index < topology.shards().size(); index++) {
                 int shardId = topology.shards().get(index).getId();
-                LearnerRegistration.revokeCredentials(store, shardId);
-                store.issueCredential(
+                store.reissueCredential(
                         Principal.ofShard(shardId), certificateFiles.isEmpty() ? null : certificateFiles.get(index));
             }
             LearnerRegistration.replaceText(configFile, text);

@@ -10,6 +10,8 @@ import io.ruthven.client.config.ShardAddress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,6 +67,73 @@ class MigrationConfigurationTest {
                 .contains(message);
         assertThat(configFile).hasContent(originalText);
         assertThat(directory.resolve("credentials/replica-2.token")).doesNotExist();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"missing.pem, no such file", "replica-3.pem, CN=replica-4"})
+    void invalidLastCertificateChangesNothing(String fileName, String message) throws IOException {
+        Path config = createClusterWithExternalAuthority();
+        Path registry = config.resolveSibling("credentials/principals.conf");
+        String originalRegistry = Files.readString(registry);
+
+        assertThat(configureCertificates(config, fileName).assertExitStatus(2).err())
+                .contains(message);
+
+        assertThat(registry).hasContent(originalRegistry);
+        configureCertificates(config, "replica-4.pem").assertExitStatus(0);
+        assertThat(registry).content().contains("replica-2", "replica-3", "replica-4");
+    }
+
+    @Test
+    void interruptedCommandCanBeRepeatedWithTheSameCertificates() throws IOException {
+        Path config = createClusterWithExternalAuthority();
+        String originalConfig = Files.readString(config);
+        configureCertificates(config, "replica-4.pem").assertExitStatus(0);
+        String expectedConfig = Files.readString(config);
+
+        // The configuration is written last, so this is the state after an interruption.
+        Files.writeString(config, originalConfig);
+        configureCertificates(config, "replica-4.pem").assertExitStatus(0);
+        assertThat(config).hasContent(expectedConfig);
+        assertThat(config.resolveSibling("credentials/revoked.conf")).doesNotExist();
+    }
+
+    /** Another cluster's authority stands for the firm's, and has issued certificates for the IDs 1 to 4. */
+    private Path createClusterWithExternalAuthority() {
+        CommandResult.runCommand(
+                        "init",
+                        "--directory",
+                        directory.resolve("firm"),
+                        "--tls",
+                        "--addresses=127.0.0.1:7000",
+                        "--shard-addresses",
+                        ADDRESSES)
+                .assertExitStatus(0);
+        CommandResult.runCommand(
+                        "init",
+                        "--directory",
+                        directory.resolve("external"),
+                        "--tls",
+                        "--addresses=127.0.0.1:7000",
+                        "--ca-certificate",
+                        directory.resolve("firm/credentials/ca.crt"))
+                .assertExitStatus(0);
+        return directory.resolve("external/cluster.properties");
+    }
+
+    private CommandResult configureCertificates(Path config, String lastFileName) {
+        return CommandResult.runCommand(
+                "shard",
+                "migrate",
+                "configure",
+                "--config",
+                config,
+                "--shard-addresses",
+                ADDRESSES,
+                "--certificates",
+                Stream.of("replica-2.pem", "replica-3.pem", lastFileName)
+                        .map(name -> directory.resolve("firm/credentials/" + name).toString())
+                        .collect(Collectors.joining(",")));
     }
 
     private CommandResult configureShards(String addresses, int sliceCount) {

@@ -96,6 +96,21 @@ public final class CredentialStore implements Closeable {
         return credential;
     }
 
+    /**
+     * Does {@link #issueCredential} after revoking what an interrupted call has left of the principal. If that is
+     * {@code certificateFile}, it stays registered, because a revoked certificate can never be used again.
+     */
+    public void reissueCredential(Principal principal, @Nullable Path certificateFile) throws IOException {
+        List<Credential> existing = readRegistry().getCredentials(principal.name());
+        if (certificateFile != null && existing.equals(List.of(readCertificate(principal, certificateFile)))) {
+            return;
+        }
+        if (!existing.isEmpty()) {
+            revokeCredentials(principal.name(), false);
+        }
+        issueCredential(principal, certificateFile);
+    }
+
     /** Adds a credential to an existing principal. Its earlier credentials stay valid until they are revoked. */
     public Credential rotateCredential(String name, @Nullable Path certificateFile) throws IOException {
         return addCredential(findCredentials(name).get(0).principal(), certificateFile);
@@ -172,7 +187,7 @@ public final class CredentialStore implements Closeable {
     /** Registers before it replaces the secret file, so a running process never holds an unregistered credential. */
     private Credential addCredential(Principal principal, @Nullable Path certificateFile) throws IOException {
         NewCredential created = certificateFile != null
-                ? importCertificate(principal, certificateFile)
+                ? new NewCredential(readCertificate(principal, certificateFile), null)
                 : properties.tls() ? generateCertificate(principal) : generateToken(principal);
         writeRegistry(readRegistry().withCredential(created.credential()));
         if (created.secretText() != null) {
@@ -217,7 +232,8 @@ public final class CredentialStore implements Closeable {
         }
     }
 
-    private NewCredential importCertificate(Principal principal, Path file) throws IOException {
+    /** Validates the certificate in {@code file} for {@code principal}, without registering it. */
+    public Credential readCertificate(Principal principal, Path file) throws IOException {
         if (!properties.tls()) {
             throw new ConfigException("a certificate requires a cluster with tls=true");
         }
@@ -232,6 +248,6 @@ public final class CredentialStore implements Closeable {
             throw new ConfigException(
                     file + ": " + revocationFile + " lists this certificate as revoked; pass a new one");
         }
-        return new NewCredential(credential, null);
+        return credential;
     }
 }
