@@ -74,3 +74,31 @@ One run on separate machines migrated 100 million rows and 10 million accounts u
 The voters' disks of 24 GB were 97% full at the end. The reserve is 1 GiB and twice the last checkpoint, so it fell by 2.5 GB at the drop, which is when the fills resumed; the leader's heap was 3 GB below its limit.
 That points to `disk_full`, but no voter logged its condition. They now do. The GC logs also showed that two voters kept the pages of the dropped rows, because free pages returned
 to the heap only at `memory_full`. A sharded voter now releases them at once.
+
+### Kafka and FIX across `finish`
+
+Five runs on loopback had three voters, three shard servers, a Kafka broker, `kafka consume`, `kafka publish` and two FIX gateways. The connectors started before `local add-shards`.
+Four sources sent about 400 bookings/s in total, 10% of them cancels and 5% corrections: FIX by account name and by an account map, and Kafka by name and by ID.
+Twenty accounts were added every 2 to 3 s and traded at once. One split preceded `start`, one fell in the phase `ready`, and one followed `finish`. A quarter of the fills were dated before the ex-date.
+
+| Commit | SIGKILL | Bookings | Published records |
+| --- | --- | --- | --- |
+| 2591fc2f | None | 12,400 | 14,188 |
+| 2591fc2f | The consumer and a gateway during the `finish` command; the leader and the others just after it | 17,720 | 20,169 |
+| 2591fc2f | The leader and all connectors within a second after `finish` | 16,020 | 18,438 |
+| a2c75c15 and the fix below | The same | 15,660 | 18,091 |
+| a2c75c15 and the fix below | The leader, the consumer and a gateway 0.1 s into the `finish` command; the others just after it | 15,660 | 18,000 |
+
+Each run with kills lost the next leader, the consumer and a gateway again about 8 s later. In all five, the last cut equalled an independent model, and there was no dead letter, unbooked report or gap.
+The topic had each booking once, in its source's order, and each partition was in log order. Its sums equalled all four cuts, two of them from before `finish`. No connector exited by itself.
+The book had only about 3,000 rows and no opening positions, so the drop was short, and no kill is known to have interrupted it.
+A first run also amended fills that preceded a split. Those 67 amendments became dead letters or unbooked reports, with `original_before_split_or_expiry` as documented.
+
+### Rollback and `--certificates`
+
+Three voters of 0.3.0 with an external authority were upgraded one at a time under `server.max_state_machine_version=3`, took fills and a cut, and were rolled back one at a time.
+The checked row had every load. After a second upgrade activated version 4, release 0.3.0 refused a data directory and left its bytes unchanged.
+
+`shard migrate configure --certificates` had a bug at 2591fc2f. A mistyped third file left the first two certificates registered. The repeated command took them for the remains of an interrupted call
+and revoked them, which is permanent, and then refused them as revoked. It now validates every file first, and keeps a registered certificate that is passed again, as do `learner add` and `shard add`.
+With the fix, the same cluster migrated with certificates from OpenSSL.

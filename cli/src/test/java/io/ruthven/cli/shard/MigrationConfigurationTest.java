@@ -132,7 +132,8 @@ class MigrationConfigurationTest {
                 ADDRESSES,
                 "--certificates",
                 Stream.of("replica-2.pem", "replica-3.pem", lastFileName)
-                        .map(name -> directory.resolve("firm/credentials/" + name).toString())
+                        .map(name ->
+                                directory.resolve("firm/credentials/" + name).toString())
                         .collect(Collectors.joining(",")));
     }
 
