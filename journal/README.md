@@ -224,6 +224,7 @@ Start with [consensus-core](design/consensus-core.md), [apply-pipeline](design/a
 | [fault-checks-0.2.0](design/fault-checks-0.2.0.md) | The checker also covers streams, past cuts, backups and the end of day |
 | [fault-checks-copies-and-learners](design/fault-checks-copies-and-learners.md) | It also covers copies, learners and progress during faults |
 | [exceptions-to-the-promises](design/exceptions-to-the-promises.md) | A decision on each exception that the manual made to the five promises |
+| [reproductions-0.4.0](design/reproductions-0.4.0.md) | All 303 reproductions of earlier faults ran before release 0.4.0; one showed a regression, now fixed |
 
 ## Measurements
 

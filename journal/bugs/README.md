@@ -163,7 +163,6 @@ Each entry has a bug's symptom, its cause, its fix and its test. A later entry m
 | [waits-for-rows](waits-for-rows.md) | A waiting batch is divided before its first command that reads |
 | [open-findings-of-sharded-clusters](open-findings-of-sharded-clusters.md) | The causes and outcomes of four findings |
 | [independent-check-of-sharded-tools](independent-check-of-sharded-tools.md) | No loss or wrong answer; findings on very large actions and two messages |
-| [independent-check-of-0.4.0](independent-check-of-0.4.0.md) | No loss or wrong row, also at 1 million fills/s and across migrations; three bugs fixed, two slow recoveries open |
 
 ## Storage, backup and restore
 
@@ -309,6 +308,7 @@ Each entry has a bug's symptom, its cause, its fix and its test. A later entry m
 | [loosened-reference-model](loosened-reference-model.md) | The same for the simulator's model |
 | [loosened-simulator-checks](loosened-simulator-checks.md) | The same for the simulator's checks |
 | [review-of-changed-checks](review-of-changed-checks.md) | Each check that changed with the sharded tools was reviewed for strictness |
+| [independent-check-of-0.4.0](independent-check-of-0.4.0.md) | No lost fill or wrong row under faults; three other bugs were fixed, and two slow recoveries are open |
 | [probed-port-is-taken](probed-port-is-taken.md) | `PortReservation` holds the bound socket |
 | [socket-test-race](socket-test-race.md) | Each end of the connection has its own queue |
 | [fault-tests-on-two-cores](fault-tests-on-two-cores.md) | Two tests lacked CPU time; neither had a wrong answer |

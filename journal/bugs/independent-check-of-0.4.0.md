@@ -21,13 +21,13 @@ No fault was planted in the product or for the connectors' check.
 
 | Promise | Source | Checker |
 | --- | --- | --- |
-| An acknowledged fill survives; a retry is a `duplicate` at its position, and other contents a `conflict` | Brief; guarantees 1 | Both |
+| An acknowledged fill survives; a retry is a `duplicate` at its position, and other contents a `conflict` | Guarantees 1 | Both |
 | One client's commands apply in its order | Gateway guide | Both |
-| Each row of cut N is the sum of the bookings up to N, and a new N is above every position seen | Brief; guarantees 2 | Both |
-| Cut N has the same bytes later, from other replicas, after a migration and after a restore | Brief; guarantees 2; migration | Both |
-| A cut is complete, in the published format, or fails | Brief; guarantees 3; cut formats | Summing, by hashes and row counts |
-| A read shows one position, never goes backwards, and includes the client's fills; a first read includes everyone's | Brief; guarantees 4; reads | Both |
-| A minority acknowledges no fill and no cut | Brief; guarantees 5 | Both |
+| Each row of cut N is the sum of the bookings up to N, and a new N is above every position seen | Guarantees 2 | Both |
+| Cut N has the same bytes later, from other replicas, after a migration and after a restore | Guarantees 2; migration | Both |
+| A cut is complete, in the published format, or fails | Guarantees 3; cut formats | Summing, by hashes and row counts |
+| A read shows one position, never goes backwards, and includes the client's fills; a first read includes everyone's | Guarantees 4; reads | Both |
+| A minority acknowledges no fill and no cut | Guarantees 5 | Both |
 | Cancels, corrections, groups, expiries, reversals and rejections follow their rules | Bookings | Replaying |
 | A split is in a cut, read or stream wholly or not at all | Staged plans | Both |
 | Streams have each change once; live books, snapshots and past cuts equal the cut | Changes; snapshots; cuts | Both; snapshots by replaying |
