@@ -42,11 +42,13 @@ A snapshot's time does not grow with the rows. On shard servers it is five times
 | This | 1 | 384 | 426 | 1.12 | 19.6 | 119 | 169 | 68 | 14.8 |
 | This | 2 | 361 | 758 | 1.02 | 10.7 | 46 | 119 | 20 | 5.7 |
 | This | 3 | 355 | 407 | 1.02 | 9.7 | 20 | 36 | 13 | 9.0 |
+| This | 4 | 333 | 534 | 0.85 | 4.9 | 12 | 23 | 7.6 | 0.9 |
 | Baseline | 1 | 400 | 1,067 | 0.85 | 6.9 | 14 | 24 | 9.1 | 7.8 |
 | Baseline | 2 | Did not start | | | | | | | |
 | Baseline | 3 | 376 | 533 | 0.78 | 5.2 | 15 | 28 | 10.0 | 4.1 |
+| Baseline | 4 | 368 | 1,094 | 0.78 | 3.8 | 9.4 | 23 | 6.3 | 19.3 |
 
-The baseline's second run met its race between the shard servers and the genesis, [since fixed](../bugs/slice-map-before-genesis.md).
+The baseline's second run met its race between the shard servers and the genesis, [since fixed](../bugs/slice-map-before-genesis.md). Round 4 replaces it, on another machine and with commit 9f48d73a.
 
 | Flink 2.3.0, JDK 17 | Parallelism | Dump: median | Slowest of 20 | Checkpoint: median | Apply p50 | p99 | p99 after a trigger | Steal |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -65,8 +67,9 @@ Flink's dumps were 2 s apart, and its third round took the better parallelism of
 | Workers have verified | 371 / 374 | 352 / 356 | 350 / 352 | 388 / 390 | 370 / 372 |
 | Cores during a cut: shard servers; voters; generator and workers; idle | 15.0; 6.7; 6.6; 2.8 | 15.5; 7.0; 6.6; 2.4 | 15.3; 6.6; 6.9; 2.5 | 15.2; 7.7; 6.0; 2.8 | 14.8; 7.9; 6.6; 2.4 |
 
-- **Cuts gained little since the baseline**, about 7% at the median. Its slow first cuts (1,064, 970 and 526) are gone. The machine is still full, and half of it renders three copies.
-- **Acknowledgements are slower than the baseline's in every run**: 0.2 ms at the median, and 1.4 to 3.8 times at p99. The cause is not known.
+- **Cuts gained little since the baseline**, 4 to 10% at the median. Its slow first cuts (1,064, 970 and 526) are gone. The machine is still full, and half of it renders three copies.
+- **Acknowledgements are slower than the baseline's in every pair**: by 0.06 to 0.27 ms at the median, and 1.3 to 2.8 times at p99. The gap is least in the one run
+  without steal. The cause is not known, and no control without cuts ran at this size.
 - Flink sends one copy without a hash, and is 1.3 times as fast. The target was to equal it.
 
 ## 2 million rows, beside a29d61d, Aeron and Kafka
