@@ -55,7 +55,7 @@ No trial gave the conflict. [Late S3 requests](late-s3-requests.md) has the caus
 
 ## The checks that changed with the migration
 
-Another model reader that wrote none of the changes read those from d97dabb6 to the release. Three were weaker, and are restored.
+Another model reader that wrote none of the changes read those from d97dabb6 to the release. Four were weaker, and are restored.
 
 | Change | Verdict |
 | --- | --- |
@@ -65,17 +65,20 @@ Another model reader that wrote none of the changes read those from d97dabb6 to 
 | Two heap scenarios expect `rejected` with `action_too_large` instead of `unknown` | Stricter. One was an expected failure, and both still require that the action applies once there is memory |
 | `CheckpointScheduleTest` sets `checkpoint_growth_limit` to 8 | As strict. The old cases keep their numbers, and new ones bound the default by the 8 million of 0.3.0 |
 | `LearnerCommandTest` accepts a history token one position after the backup | The old test was wrong: the voter's checksum report follows the checkpoint. **The new bound had a race too**, which reading missed: 1 of 8 runs saw two more positions, and a voter repeats its report until it commits. The token must now name the backup's cluster, pass a later read, and lie between the positions of the two |
-| Tests of `eod`, the fault check and the soak test define their sources or name them as finished | As strict. No assertion changed, except that one test expects a second warning. The tests that keep a date open define their sources too, so they do not pass merely because none is defined. The expected failure is now a test |
+| Tests of `eod`, the fault check and the soak test define their sources or name them as finished | As strict. Two assertions of `UnfinishedSourceTest` changed: one expects a second warning, and one finds the same source at the next index. The tests that keep a date open define their sources too, so they do not pass merely because none is defined. The expected failure is now a test |
 | `ShardedFixture` reads the history through `PartCursor` | As strict. That is what a shard server receives, and the rows are still compared after each command |
 | `TopologyComparison` compares no slices and no digests before a migration starts | As strict. A cluster that starts sharded has them from its first command |
-| The simulator accepts a cut of one slice, a stopped shard server after `abandon`, and deferrals after an attempt at the drop | Only in migrations. All other seeds are checked as before |
+| `TopologyComparison` does not compare the results of migration commands | Accepted. The unsharded machine has no counterpart, and `MigrationDifferentialTest` asserts the result of each step |
+| The model permits deferrals after any attempt at the drop | **Weaker, restored.** An unsharded voter could have deferred a command after a refused drop. `LogChecker` now checks that none precedes the drop that applied |
+| The simulator accepts a cut of one slice, and a shard server that stops after `abandon` | Accepted. The first applies only before a drop. The second names two exceptions, applies only to seeds that abandon a migration, and ends before the final audit |
 | Half of the seeds that delete history damage two servers instead of one domain, and `DOMAIN_LOSS` erases only those | As strict. Both cases are promised, and each kind of fault is required in both |
-| Simulated render tasks are shorter above 64 slices | Accepted; see [simulated render time](simulated-render-time.md). The limit of 500 ms is unchanged and still detects a timeout. Those seeds no longer have a render of half a second |
+| Simulated render tasks are shorter above 64 slices | Accepted; see [simulated render time](simulated-render-time.md). It is a change of timing, but the model was wrong: it charged a whole task for each of 256 nearly empty slices. One seed in 40 changes. The limit of 500 ms is unchanged and still detects a timeout, and scenarios stall renders for seconds |
 | `ChainModel` and `ReferenceModel` are split | Moves only: every line that did not move is a declaration or a qualified name |
 | `S3JobsTest` has a timeout of 10 minutes, and its proxy stops at `Content-Length` | As strict. No assertion there was about time, and two new tests deliver late requests deliberately |
 | `bin/check-faults --max-recovery` | Stricter. The other limits are unchanged |
 | `bin/check-upgrade` | Stricter. It runs longer, compares one more cut, and still refuses any logged error, except the exit after `abandon`, whose text it requires. It deletes the backups between two upgrades, which it never restored |
 | `.ci/run` | Stricter: it also runs the examples of `docs/bookings.md` |
+| A lower load and a longer limit for `PromisesTest` below 4 cores | Weaker, and not merged. The known issue stays |
 | Fixtures of the releases | Unchanged |
 
 The new tests have no fixed sleep, no assertion on elapsed time, and bind no fixed port. `ReportPipelineTest` lists a live directory, but reads only names, and its booker is blocked until all four files exist.

@@ -113,6 +113,16 @@ final class LogChecker {
         }
     }
 
+    /** The model permits skipped commands after any attempt at the drop, but only the one at {@code dropPosition} applied. */
+    void checkDrop(long dropPosition) {
+        for (Commit commit : commits) {
+            if (commit.skippedPositions().stream().anyMatch(skipped -> skipped < dropPosition)) {
+                throw new AssertionError(
+                        "a replica skipped " + commit.skippedPositions() + " before the drop at " + dropPosition);
+            }
+        }
+    }
+
     void checkCheckpoint(CheckpointMetadata checkpoint) {
         if (checkpoint.index() > commits.size()
                 || getCommit(checkpoint.index()).entry().term() != checkpoint.term()) {

@@ -120,6 +120,7 @@ public final class SimulatedCluster {
     }
 
     public void recordDrop(long position) {
+        logChecker.checkDrop(position);
         firstShardedPosition = position;
     }
 
