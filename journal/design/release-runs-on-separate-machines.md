@@ -124,3 +124,7 @@ Commit e74f0eb1, 250,000 fills/s, voters with heaps of 20 GB, six shard servers.
 
 **Fills stopped for 40 s before `finish`, and three times for 8 s after it.** The voters' disks of 24 GB were 97% full at the end, 12.5 GB of that with ten checkpoints, and fills resumed when the drop made the
 reserve smaller. So the cause was probably `disk_full`, but no voter logged it; they do now. The run also showed that voters kept the memory of the dropped rows, which is fixed.
+
+## The release candidate
+
+The download's handling of slow links changed after those runs. Does the figure hold with it, on other machines? And does a migration stop fills when the disks have room?
