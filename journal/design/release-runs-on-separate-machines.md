@@ -1,6 +1,6 @@
 # The remaining targets on separate machines
 
-With the workers on 32 machines, the slowest download of 500 million rows took 0.71 s and the slowest risk report 2.4 s. Snapshots and acknowledgements miss their targets, because the leader has little headroom.
+With the workers on 32 machines, the slowest download of 500 million rows took 0.69, 0.71 and 1.05 s in three runs, and the slowest risk report 2.4 s. Snapshots and acknowledgements miss their targets, because the leader has little headroom.
 
 ## Questions
 
@@ -128,3 +128,18 @@ reserve smaller. So the cause was probably `disk_full`, but no voter logged it; 
 ## The release candidate
 
 The download's handling of slow links changed after those runs. Does the figure hold with it, on other machines? And does a migration stop fills when the disks have room?
+
+Commit 870b2cdb, on another 59 machines and with another seed. It was verified at 998,500 fills/s.
+
+| Phase; median of 20 downloads | Half | 90% | Last | Last, in the slowest cut |
+| --- | --- | --- | --- | --- |
+| Marker received | 44 | 50 | 54 | 78 |
+| Rendered | 186 | 225 | 254 | 240 |
+| Reports logged | 223 | 258 | 298 | 272 |
+| **Cut verified** | 402 | 493 | 643 | **1,052** |
+| Raw streams, 8 rounds | 430 | | 735 | 843 |
+
+**One cut of the 61 on 32 workers' machines took over a second.** In it 90% of the workers had finished after 566, and the next two cuts took 976 and 802, so a few workers were slow for 15 s. Acknowledgement
+p99 was 175 to 250 at 30 generators, and 500 and 1,565 at the other two.
+
+A migration of 50 million rows at 250,000 fills/s, with room on the disks, was verified without an election. `start` took 41 s and `finish` 1 s. The longest gap was 106 ms, around the drop, and 46 during the copy.
