@@ -44,6 +44,13 @@ checkpoints and cuts for 0.2 ms per part. That was not measured by itself.
 The host withheld 1,532 CPU-seconds from the sharded run. The period without an action suggests that this was at its start, so the figures in parentheses prove nothing either way, and the run needs a repeat.
 Its slowest cut took 2,957 ms, at an unknown time, and the unsharded one 1,980 ms.
 
+The repeat, at commit 64d182bb on a quiet host, was verified and had no election. Its slowest cut took 1,025 ms. Two actions still delay a read beyond 100 ms; we did not find why.
+
+| 3 shard servers | None | Split | Reversal | Late split | Expiry |
+| --- | --- | --- | --- | --- | --- |
+| Longest read | 21 | 189 | 216 | 72 | 64 |
+| Longest fill | 8 | 51 | 30 | 26 | 15 |
+
 The unsharded read of 348 ms was on a quiet host. An earlier run had 12 ms there, and this work did not change that read path. The cause is unknown.
 
 ## Retirements
